@@ -70,8 +70,8 @@ class CacheAccess {
                             size_t max_bytes);
 
   // Reads the remote items that the prepared `operations` need in one round trip: the first operation's or
-  // the next part of it, and further ones up to `max_bytes` in all. `state` must stay valid and unused until
-  // `on_complete` is called.
+  // the next part of it, and further ones up to `max_bytes` in all. `state` must stay unused until
+  // `on_complete` is called, which destroying it cancels.
   void start_remote_reads(std::span<const Operation> operations, size_t max_bytes, PageReader& reader,
                           std::function<void()> on_complete);
 

@@ -43,10 +43,14 @@ struct DecoderState {
 
   // The undecoded part of a text retrieval line, which may have more keys than a batch holds.
   struct KeyList {
-    uint32_t remaining_bytes = 0;  // To the end of the last key.
+    bool is_active() const { return remaining_bytes > 0 || is_long; }
+
+    uint32_t remaining_bytes = 0;  // To the end of the last key, or of the last checked one of a long line.
     uint32_t trailing_bytes = 0;   // From there to the end of the line.
     RequestType type = RequestType::kTextGet;
+    bool is_long = false;  // Its last reply is a request of its own.
     std::optional<ClientExpiry> new_expiry;
+    const char* error = nullptr;  // The reply to a long line whose rest is discarded.
   } key_list;
 
   uint32_t oversized_store_count = 0;  // For statistics. The caller resets it.

@@ -20,7 +20,7 @@ Request make_refusal(Request request, std::string_view line) {
 
 bool is_read(const Request& request, const Operation& operation) {
   if (operation.opcode == Opcode::kNone)
-    return request.type != RequestType::kFlush &&
+    return request.type != RequestType::kFlush && !request.ends_touch_list &&
            (request.type != RequestType::kStatistics || request.text != "reset");
   const OperationOptions* options = operation.options;
   return operation.opcode == Opcode::kGet &&

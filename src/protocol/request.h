@@ -42,6 +42,7 @@ struct Request {
   RequestType type = RequestType::kTextFixedReply;
   bool is_quiet = false;          // noreply, the meta flag q, or a quiet binary opcode.
   bool ends_key_list = false;     // The last key of a text retrieval.
+  bool ends_touch_list = false;   // The last reply of a gat or gats that is executed as it arrives.
   bool returns_value = false;     // The meta flag v.
   bool returns_flags = false;     // A meta command has a flag that its reply repeats.
   uint8_t encoded_key_bytes = 0;  // The length of the key in a meta command's `text`.

@@ -37,27 +37,19 @@ struct Arguments {
   bool has_noreply = false;
 };
 
-// Looks at one window per kMaxKeyBytes instead of at each key.
-bool has_oversized_key(std::string_view keys) {
-  while (keys.size() > kMaxKeyBytes) {
-    const size_t last_space = keys.rfind(' ', kMaxKeyBytes);
-    if (last_space == std::string_view::npos) {
-      return true;
-    }
-    keys.remove_prefix(last_space + 1);
+// Returns the offset of the first key that is too long, or npos. Looks at one window per kMaxKeyBytes instead
+// of at each key.
+size_t find_oversized_key(std::string_view keys) {
+  for (size_t offset = 0; keys.size() - offset > kMaxKeyBytes;) {
+    const size_t last_space = keys.substr(offset).rfind(' ', kMaxKeyBytes);
+    if (last_space == std::string_view::npos) return offset;
+    offset += last_space + 1;
   }
-  return false;
+  return std::string_view::npos;
 }
 
-bool has_too_many_keys(std::string_view keys) {
-  if (keys.size() <= 2 * kMaxKeysPerRequest) {
-    return false;
-  }
-  size_t key_count = 0;
-  while (!take_token(keys).empty()) {
-    ++key_count;
-  }
-  return key_count > kMaxKeysPerRequest;
+std::string_view remove_trailing_spaces(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
 [[gnu::noinline]] bool decode_key_list(DecodeContext& context, size_t max_batch_size) {
@@ -74,7 +66,7 @@ bool has_too_many_keys(std::string_view keys) {
     const std::string_view key = take_token(keys);
     const auto [request, operation] = context.batch.stage_request();
     request.type = list.type;
-    request.ends_key_list = keys.empty();
+    request.ends_key_list = keys.empty() && !list.is_long;
     operation.opcode = opcode;
     operation.key = key;
     operation.options = options;
@@ -89,18 +81,19 @@ bool is_retrieval(std::string_view name) {
   return name == "get" || name == "gets" || name == "gat" || name == "gats";
 }
 
+RequestType get_retrieval_type(std::string_view name) {
+  return name.ends_with('s') ? RequestType::kTextGetWithCas : RequestType::kTextGet;
+}
+
 bool is_text_storage(std::string_view name) {
   return name == "set" || name == "add" || name == "replace" || name == "append" || name == "prepend" ||
          name == "cas";
 }
 
-// Validates the whole line first, because an error cannot follow part of the values.
+// Validates the whole line first, so that no error follows part of the values.
 [[gnu::noinline]] bool decode_retrieval(DecodeContext& context, std::string_view name,
                                         const CommandLine& line, size_t max_batch_size) {
-  std::string_view keys = line.arguments;
-  while (keys.ends_with(' ')) {
-    keys.remove_suffix(1);
-  }
+  std::string_view keys = remove_trailing_spaces(line.arguments);
   if (keys.empty()) {
     return add_fixed_reply(context, line, kUnknownCommand);
   }
@@ -112,14 +105,11 @@ bool is_text_storage(std::string_view name) {
   if (keys.empty()) {
     return add_fixed_reply(context, line, "END");
   }
-  if (has_oversized_key(keys)) {
+  if (find_oversized_key(keys) != std::string_view::npos) {
     return add_fixed_reply(context, line, kBadLineFormat);
   }
-  if (has_too_many_keys(keys)) {
-    return add_fixed_reply(context, line, "CLIENT_ERROR too many keys in one request");
-  }
   const auto keys_offset = static_cast<size_t>(keys.data() - context.input.data());
-  list.type = name.ends_with('s') ? RequestType::kTextGetWithCas : RequestType::kTextGet;
+  list.type = get_retrieval_type(name);
   list.remaining_bytes = static_cast<uint32_t>(keys.size());
   list.trailing_bytes = static_cast<uint32_t>(line.total_bytes - keys_offset - keys.size());
   context.input.remove_prefix(keys_offset);
@@ -337,14 +327,47 @@ bool refuse_unauthenticated_command(DecodeContext& context, std::string_view nam
   return decode_administration(context, name, line);
 }
 
-// `line_bytes` is a lower bound on the length of the line at the start of the input.
-bool exceeds_line_limit(const DecodeContext& context, size_t line_bytes) {
-  if (line_bytes <= kMaxLineBytes) [[likely]] {
-    return false;
+// For a line that exceeds kMaxLineBytes, which only a retrieval may.
+[[gnu::noinline]] bool start_long_line(DecodeContext& context) {
+  std::string_view rest = context.input.substr(0, kMaxLineBytes);
+  const std::string_view name = take_token(rest);
+  const std::string_view expiry = name.starts_with("gat") ? take_token(rest) : std::string_view();
+  if (context.state.requires_authentication || !is_retrieval(name) || rest.empty()) {
+    return close_with_error(context, "CLIENT_ERROR line too long");
   }
-  std::string_view prefix = context.input.substr(0, kMaxLineBytes);
-  return line_bytes > kMaxRetrievalLineBytes || context.state.requires_authentication ||
-         !is_retrieval(take_token(prefix));
+  DecoderState::KeyList& list = context.state.key_list;
+  list = {.type = get_retrieval_type(name), .is_long = true};
+  if (!expiry.empty() && !parse_number(expiry, list.new_expiry.emplace())) list.error = kBadExpiry.data();
+  context.state.scanned_bytes = 0;
+  context.input.remove_prefix(kMaxLineBytes - rest.size());
+  return true;
+}
+
+// Selects the next complete keys for decode_key_list, or else consumes what precedes them or ends the line.
+[[gnu::noinline]] bool continue_long_line(DecodeContext& context) {
+  DecoderState::KeyList& list = context.state.key_list;
+  std::string_view keys = context.input.substr(0, kMaxLineBytes);
+  const size_t line_feed = keys.find('\n');
+  const bool ends_line = line_feed != std::string_view::npos;
+  keys = keys.substr(0, line_feed);
+  size_t consumed_bytes = keys.size();
+  if (list.error == nullptr) {
+    if (keys.ends_with('\r'))
+      keys.remove_suffix(1);  // Without its line feed, the last key is incomplete anyway.
+    const size_t oversized_offset = find_oversized_key(keys);
+    const size_t complete_bytes = std::min(oversized_offset, ends_line ? keys.size() : keys.rfind(' ') + 1);
+    list.remaining_bytes =
+        static_cast<uint32_t>(remove_trailing_spaces(keys.substr(0, complete_bytes)).size());
+    if (list.remaining_bytes > 0) return true;
+    if (oversized_offset != std::string_view::npos) list.error = kBadLineFormat.data();
+    if (list.error == nullptr) consumed_bytes = complete_bytes;
+  }
+  context.input.remove_prefix(ends_line ? line_feed + 1 : consumed_bytes);
+  if (!ends_line) return consumed_bytes > 0;
+  context.batch.add_request(
+      {.ends_touch_list = list.new_expiry.has_value(), .text = list.error != nullptr ? list.error : "END"});
+  list = {};
+  return true;
 }
 
 }  // namespace
@@ -354,10 +377,13 @@ bool decode_text_requests(DecodeContext& context, size_t max_batch_size) {
   if (state.key_list.remaining_bytes > 0) {
     return decode_key_list(context, max_batch_size);
   }
-  const size_t line_feed = context.input.find('\n', state.scanned_bytes);
+  if (state.key_list.is_long) [[unlikely]] {
+    return continue_long_line(context);
+  }
+  const size_t line_feed = context.input.substr(0, kMaxLineBytes + 1).find('\n', state.scanned_bytes);
   const size_t line_bytes = std::min(line_feed, context.input.size());
-  if (exceeds_line_limit(context, line_bytes)) {
-    return close_with_error(context, "CLIENT_ERROR line too long");
+  if (line_bytes > kMaxLineBytes) [[unlikely]] {
+    return start_long_line(context);
   }
   if (line_feed == std::string_view::npos) {
     state.scanned_bytes = static_cast<uint32_t>(line_bytes);

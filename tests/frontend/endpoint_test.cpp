@@ -17,6 +17,13 @@ namespace {
 using std::chrono::milliseconds;
 using testing::HasSubstr;
 
+// Without its line end. Each key takes 200 bytes of it.
+std::string make_long_line(int key_count, int key_step = 1) {
+  std::string line = "get";
+  for (int index = 0; index < key_count; ++index) line += fmt::format(" {:0199}", index * key_step);
+  return line;
+}
+
 TEST_F(EndpointTest, DestructionEndsTheWaitOfAParkedConnection) {
   const TcpClient client(port_);
   // No maintenance frees space in this cache, so one of the sets is parked.
@@ -148,6 +155,68 @@ TEST_F(EndpointTest, RepliesWaitForAtMostOneRemoteRead) {
   }
 }
 
+TEST_F(EndpointTest, ReadsOfNewRequestsStartWhileEarlierOnesAreInFlight) {
+  constexpr int kCount = 20;
+  for (int index = 0; index < kCount; ++index) TestClient(harness_).set(fmt::format("k{}", index), "v");
+  store_remote_item();
+  gate_.is_open = false;
+  gate_.read_timeout = std::chrono::hours(1);
+  const TcpClient client(port_);
+  std::string expected;
+  for (int index = 0; index < kCount; ++index) {
+    client.send_bytes(fmt::format("mg k{} k v u\r\nmg absent\r\n", index));
+    expected += fmt::format("VA 1 kk{}\r\nv\r\nEN\r\n", index);
+    ASSERT_TRUE(wait_until([&] { return gate_.started_count == index + 1; }));
+  }
+  gate_.is_open = true;
+  EXPECT_EQ(client.send_request("mn\r\n", "MN\r\n"), expected + "MN\r\n");
+  EXPECT_EQ(gate_.started_count, kCount);
+  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().buffered_bytes == 0; }));
+}
+
+TEST_F(EndpointTest, PrefetchedItemIsNotReturnedAfterItsKeyHasChanged) {
+  for (const char* key : {"a", "b"}) TestClient(harness_).set(key, "old");
+  store_remote_item();
+  gate_.is_open = false;
+  const TcpClient client(port_);
+  client.send_bytes("mg remote u\r\n");
+  EXPECT_TRUE(wait_until([&] { return gate_.started_count == 1; }));
+  client.send_bytes("ms a 3\r\nnew\r\nmg a v\r\nmd b\r\nmg b v\r\n");
+  EXPECT_TRUE(wait_until([&] { return gate_.started_count == 2; }));
+  gate_.is_open = true;
+  EXPECT_EQ(client.receive_until("EN\r\n"), "HD\r\nHD\r\nVA 3\r\nnew\r\nHD\r\nEN\r\n");
+}
+
+TEST_F(EndpointTest, MultiGetOfFourMebibytesTakesOneRoundTrip) {
+  constexpr size_t kKeyCount = (4 * kMiB / 15'000) + 1;
+  TestClient(harness_).set("large", std::string(15'000, 'v'));
+  store_remote_item();
+  gate_.is_open = false;
+  std::string requests;
+  for (size_t index = 0; index < kKeyCount; ++index) requests += "mg large v u\r\n";
+  const TcpClient client(port_);
+  client.send_bytes(requests + "mn\r\n");
+  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().remote_read_bytes > kKeyCount * 15'000; }));
+  gate_.is_open = true;
+  EXPECT_EQ(std::ranges::count(client.receive_until("MN\r\n"), 'v'), kKeyCount * 15'000);
+}
+
+TEST_F(EndpointTest, ClosedConnectionKeepsNothingWhileItsReadsAreInFlight) {
+  TestClient(harness_).set("second", "s");
+  store_remote_item();
+  gate_.is_open = false;
+  const TcpClient client(port_);
+  for (const std::string_view key : {"remote", "second"}) {
+    const int started_count = gate_.started_count;
+    client.send_bytes(fmt::format("mg {} v\r\n", key));
+    ASSERT_TRUE(wait_until([&] { return gate_.started_count > started_count; }));
+  }
+  config_.allow = {parse_network("192.0.2.0/24").value()};
+  endpoint_->update_config(config_);
+  EXPECT_EQ(endpoint_->get_counters().buffered_bytes, 0);
+  gate_.is_open = true;
+}
+
 TEST_F(EndpointTest, RemovalWaitsForPendingRemoteReads) {
   store_remote_item();
   gate_.is_open = false;
@@ -182,119 +251,43 @@ TEST_F(EndpointTest, StalledWritersHoldNoBuffersAndAreNotClosed) {
   for (const TcpClient& client : stalled) EXPECT_EQ(client.send_request(request.substr(450'000)), "HD\r\n");
 }
 
-TEST_F(EndpointTest, LongLinesTakeTurnsAndOnlyAStalledOneIsClosed) {
+TEST_F(EndpointTest, StalledLongLinesHoldNoMemoryAndDelayNoOtherLine) {
   config_.max_buffered_bytes = 4 * kMiB;
   large_endpoint_->update_config(config_);
-  std::string line = "get";
-  for (int index = 0; index < 17'000; ++index) line += fmt::format(" {:0199}", index);
-  const TcpClient stalled(large_port_);
-  stalled.send_bytes(line);
-  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == line.size(); }));
+  const std::string line = make_long_line(17'000);
+  std::deque<TcpClient> stalled;
+  for (int index = 0; index < 400; ++index)
+    stalled.emplace_back(large_port_)
+        .send_bytes(std::string_view(line).substr(0, index == 0 ? SIZE_MAX : 30'000));
   std::vector<std::future<std::string>> replies(16);
   for (auto& reply : replies) {
     reply =
         std::async(std::launch::async, [&] { return TcpClient(large_port_).send_request(line + "\r\n"); });
   }
-  EXPECT_TRUE(wait_until([&] {
-    EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");
-    const ConnectionCounters counters = large_endpoint_->get_counters();
-    // Until the stalled connection is closed, no other line grows.
-    EXPECT_LT(counters.buffered_bytes,
-              (large_endpoint_->get_counters().evicted_connections == 0 ? 6 : 12) * kMiB);
-    return counters.evicted_connections > 0;
-  }));
-  EXPECT_EQ(stalled.receive_until_closed(), "");
   for (auto& reply : replies) EXPECT_EQ(reply.get(), "END\r\n");
+  EXPECT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes < 400 * kKiB; }));
+  for (const TcpClient& client : stalled) EXPECT_EQ(client.send_request("\r\n"), "END\r\n");
 }
 
-// The stalled lines take more than three quarters of max_buffered, and less than all of it.
-TEST_F(EndpointTest, WaitingLineClosesAllStalledLines) {
-  config_.max_buffered_bytes = 4 * kMiB;
-  endpoint_->update_config(config_);
-  std::string line = "get";
-  for (int index = 0; index < 750; ++index) line += " product:12345678901";
+// The stalled uploads take more than half of max_buffered, and less than all of it.
+TEST_F(EndpointTest, StalledClientsAreClosedOnlyWhileAnotherWaitsForMemory) {
+  TestClient(large_harness_).set(fmt::format("{:0199}", 0), std::string(1000, 'v'));
   std::deque<TcpClient> stalled;
-  for (int index = 0; index < 220; ++index) stalled.emplace_back(port_).send_bytes(line);
-  ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().bytes_read == 220 * line.size(); }));
-  ASSERT_GT(endpoint_->get_counters().buffered_bytes, 3 * kMiB);
-  ASSERT_LT(endpoint_->get_counters().buffered_bytes, 7 * kMiB / 2);
-  std::this_thread::sleep_for(milliseconds(1100));
-  EXPECT_EQ(endpoint_->get_counters().evicted_connections, 0);
-  const std::string long_line = line + line.substr(3);
-  for (int index = 0; index < 3; ++index) stalled.emplace_back(port_).send_bytes(long_line);
-  EXPECT_TRUE(wait_until([&] { return endpoint_->get_counters().evicted_connections >= 220; }));
-  EXPECT_EQ(TcpClient(port_).send_request(long_line + "\r\n"), "END\r\n");
-}
-
-TEST_F(EndpointTest, LinesThatWaitForTheirTurnStayInTheKernel) {
-  config_.max_buffered_bytes = 4 * kMiB;
-  endpoint_->update_config(config_);
-  std::string line = "get";
-  for (int index = 0; index < 1500; ++index) line += " product:12345678901";
-  std::deque<TcpClient> clients;
-  for (int index = 0; index < 400; ++index)
-    ASSERT_EQ(clients.emplace_back(port_).send_request("mn\r\n"), "MN\r\n");
-  std::promise<void> resumption;
-  boost::asio::post(*worker_context_, [future = resumption.get_future()] { future.wait(); });
-  for (const TcpClient& client : clients) client.send_bytes(line);
-  resumption.set_value();
-  // Each has had a turn by the time at which the first stalled one is closed.
-  size_t peak_bytes = 0;
-  ASSERT_TRUE(wait_until([&] {
-    const ConnectionCounters counters = endpoint_->get_counters();
-    peak_bytes = std::max<size_t>(peak_bytes, counters.buffered_bytes);
-    return counters.evicted_connections > 0;
-  }));
-  EXPECT_LT(peak_bytes, 6 * kMiB);
-}
-
-// The line that has the turn grows too often to be closed.
-TEST_F(EndpointTest, PipelinedShortLinesNeedNoTurn) {
+  for (int index = 0; index < 330; ++index)
+    stalled.emplace_back(large_port_).send_bytes("ms upload 8000\r\n" + std::string(7000, 'v'));
+  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes > 330 * 7000; }));
   config_.max_buffered_bytes = 4 * kMiB;
   large_endpoint_->update_config(config_);
-  const TcpClient owner(large_port_);
-  std::string long_line = "get";
-  for (int index = 0; index < 17'000; ++index) long_line += fmt::format(" {:0199}", index);
-  owner.send_bytes(long_line);
-  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == long_line.size(); }));
-  const std::jthread sender([&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(milliseconds(20))) owner.send_bytes(" k");
-  });
-  std::string pipeline;
-  for (int index = 0; index < 6; ++index) pipeline.append(long_line, 0, 5003).append("\r\n");
-  EXPECT_EQ(TcpClient(large_port_).send_request(pipeline + "mn\r\n", "MN\r\n"),
-            "END\r\nEND\r\nEND\r\nEND\r\nEND\r\nEND\r\nMN\r\n");
-}
-
-// The server sees a slow client's reads only every few seconds.
-TEST_F(EndpointTest, WaitingLineClosesNoSlowReader) {
-  TestClient(large_harness_).set("k", std::string(4000, 'v'));
-  std::string long_line = "get";
-  for (int index = 0; index < 20'000; ++index) long_line += fmt::format(" {:0199}", index);
-  const TcpClient owner(large_port_);
-  owner.send_bytes(long_line);
-  ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().bytes_read == long_line.size(); }));
-  EXPECT_EQ(TcpClient(large_port_).send_request("mn\r\n"), "MN\r\n");  // The last turn is accounted.
-  config_.max_buffered_bytes = large_endpoint_->get_counters().buffered_bytes / 7 * 8;
-  large_endpoint_->update_config(config_);
-  const TcpClient reader(large_port_);
-  EXPECT_EQ(reader.send_request("mn\r\n"), "MN\r\n");
-  std::string request = "get";
-  for (int index = 0; index < 1500; ++index) request += " k";
-  const TimePoint start_time = Clock::now();
-  reader.send_bytes(request + "\r\nmn\r\n");
-  const TcpClient waiter(large_port_);
-  for (int index = 0; index < 100; ++index) {
-    if (index == 10) waiter.send_bytes(long_line.substr(0, 30'000));
-    owner.send_bytes(" k");
-    std::this_thread::sleep_for(milliseconds(20));
-  }
-  if (Clock::now() - start_time >= std::chrono::seconds(5)) GTEST_SKIP() << "The reader has stalled.";
-  EXPECT_TRUE(reader.receive_until("MN\r\n").ends_with("END\r\nMN\r\n"));
+  std::this_thread::sleep_for(milliseconds(1300));
+  EXPECT_EQ(large_endpoint_->get_counters().evicted_connections, 0);
+  const TcpClient sender(large_port_);
+  const std::jthread thread([&] { sender.send_bytes(make_long_line(40'000, /*key_step=*/0)); });
+  EXPECT_EQ(stalled.front().receive_until_closed(), "");
+  sender.shut_down_sending();
 }
 
 // Stalled uploads keep three quarters of max_buffered full.
-TEST_F(EndpointTest, ClientThatReadsNothingLeavesTheTurnOfItsNextLine) {
+TEST_F(EndpointTest, ClientThatReadsNothingDelaysNoOtherLine) {
   TestClient(large_harness_).set("k", std::string(7000, 'v'));
   std::deque<TcpClient> stalled;
   for (int index = 0; index < 480; ++index)
@@ -361,11 +354,10 @@ TEST_F(EndpointTest, SlowReaderOfALongLineBlocksNoOtherLine) {
 TEST_F(EndpointTest, StalledShortLinesStayWithinTheBound) {
   config_.max_buffered_bytes = 4 * kMiB;
   endpoint_->update_config(config_);
-  std::string line = "get";
-  for (int index = 0; index < 750; ++index) line += " product:12345678901";
+  const std::string line = make_long_line(40);
   const TcpClient idle(port_);
   std::deque<TcpClient> stalled;
-  for (int index = 0; index < 400; ++index) stalled.emplace_back(port_).send_bytes(line);
+  for (int index = 0; index < 750; ++index) stalled.emplace_back(port_).send_bytes(line);
   EXPECT_TRUE(wait_until([&] {
     const ConnectionCounters counters = endpoint_->get_counters();
     return counters.evicted_connections > 0 && counters.buffered_bytes <= config_.max_buffered_bytes;
@@ -452,6 +444,8 @@ TEST_F(EndpointTest, StalledReadersOfSmallValuesStayWithinTheBoundAndLoseNothing
 }
 
 TEST_F(EndpointTest, LargeRemoteReadsShareAWindowThatSmallOnesDoNotWaitFor) {
+  config_.max_buffered_bytes = 16 * kMiB;
+  endpoint_->update_config(config_);
   TestClient(harness_).set("large", std::string(15'000, 'r'));
   store_remote_item();
   std::string request;

@@ -108,7 +108,6 @@ class OverloadTest : public testing::Test, private PageReader, private ClientCha
   }
   size_t count_readable_bytes(size_t /*max_bytes*/) override { return 0; }
   size_t receive_bytes(std::span<char> /*destination*/) override { return 0; }
-  bool reserve_remote_bytes(size_t /*byte_count*/, bool /*repeats_request*/) override { return true; }
   bool has_peer_closed() const override { return false; }
   IpAddress get_peer_address() const override { return {}; }
 

@@ -1,7 +1,6 @@
-// The memory of replies to slow readers of compressed values, and of large borrowed values.
+// The memory of replies to slow readers of compressed values.
 #include <fmt/core.h>
 
-#include "frontend/scheduling/remote_window.h"
 #include "tests/codec/sample_values.h"
 #include "tests/frontend/session_client.h"
 
@@ -68,47 +67,6 @@ TEST_P(CompressedReplyTest, SlowReaderOfABorrowedValueReadsItAgain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RecordAndChain, CompressedReplyTest, testing::Values(100, 40'000));
-
-// The windows of two workers.
-class LargeReadBudgetTest : public testing::Test {
- protected:
-  LargeReadBudgetTest() { budget_.set_max_bytes(32 * kMiB); }
-
-  LargeReadBudget budget_;
-  int wake_count_ = 0;
-  int grant_count_ = 0;
-  RemoteWindow first_window_{budget_, [] {}};
-  RemoteWindow second_window_{budget_, [this] { ++wake_count_; }};
-  RemoteWindow::Share first_{first_window_, [] {}};
-  RemoteWindow::Share second_{second_window_, [this] { ++grant_count_; }};
-};
-
-TEST_F(LargeReadBudgetTest, LargeValuesOfTwoWorkersAreReadInTurn) {
-  EXPECT_TRUE(first_.try_acquire_bytes(0, 48 * kMiB));
-  EXPECT_FALSE(second_.try_acquire_bytes(0, 48 * kMiB));
-  RemoteWindow::Share small(second_window_, [] {});
-  EXPECT_TRUE(small.try_acquire_bytes(1, kMiB));
-  EXPECT_FALSE(first_.try_acquire_bytes(0, 48 * kMiB));
-  EXPECT_GT(wake_count_, 0);
-  second_window_.grant_waiting_shares();
-  EXPECT_EQ(grant_count_, 1);
-}
-
-TEST_F(LargeReadBudgetTest, ValuesThatFitAreReadTogether) {
-  EXPECT_TRUE(first_.try_acquire_bytes(0, 16 * kMiB));
-  EXPECT_TRUE(second_.try_acquire_bytes(0, 16 * kMiB));
-}
-
-TEST_F(LargeReadBudgetTest, WaiterThatLeavesUnblocksTheNext) {
-  EXPECT_TRUE(first_.try_acquire_bytes(0, 16 * kMiB));
-  RemoteWindow::Share leaving(first_window_, [] {});
-  EXPECT_FALSE(leaving.try_acquire_bytes(1, 48 * kMiB));
-  EXPECT_FALSE(second_.try_acquire_bytes(0, 16 * kMiB));
-  leaving.release_bytes();
-  EXPECT_GT(wake_count_, 0);
-  second_window_.grant_waiting_shares();
-  EXPECT_EQ(grant_count_, 1);
-}
 
 }  // namespace
 }  // namespace memtide

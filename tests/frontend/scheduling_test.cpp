@@ -1,9 +1,11 @@
-// Which level a connection's job has, and who waits for remote reads.
+// Which level a connection's job has, and who waits for memory.
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <future>
+#include <thread>
 
-#include "frontend/scheduling/remote_window.h"
+#include "frontend/scheduling/buffer_budget.h"
 #include "tests/frontend/session_client.h"
 
 namespace memtide {
@@ -31,7 +33,7 @@ TEST(JobLevelTest, SmallJobFollowsALargeOneWithoutPenalty) {
   EXPECT_EQ(get_level(100 * kMiB, kKiB), get_level(kKiB, kKiB));
 }
 
-TEST(RemoteRoundTest, DeferredRoundStaysWithinItsShare) {
+TEST(RemoteRoundTest, DeferredRoundStaysWithinItsReservation) {
   CacheHarness harness(kTieredCache);
   SessionClient client(harness);
   std::string request = "get";
@@ -40,59 +42,103 @@ TEST(RemoteRoundTest, DeferredRoundStaysWithinItsShare) {
     request += " " + std::to_string(index);
   }
   demote_all_items(harness);
+  BufferBudget& budget = client.get_tenant().buffers;
+  BufferBudget::Reservation other(budget, BufferBudget::kRemoteReads);
+  other.resize(budget.get_max_bytes());
   client.append_input(request + "\r\n");
   client.set_limits({.output_bytes = kKiB});
-  client.defer_next_read();
   client.run_turn();
-  const size_t share_bytes = client.get_requested_share_bytes();
+  ASSERT_TRUE(client.is_awaiting_memory());
+  other.resize(0);
+  EXPECT_TRUE(client.is_woken());
+  EXPECT_LE(budget.get_used_bytes(), 2 * kKiB);
   client.set_limits({});
   client.run_turn();
-  EXPECT_EQ(client.get_round_trip_count(), 1);
-  EXPECT_EQ(client.get_requested_share_bytes(), share_bytes);
-  EXPECT_TRUE(client.send_request("mn\r\n").ends_with("END\r\nMN\r\n"));
-  EXPECT_GT(client.get_requested_share_bytes(), share_bytes);
+  EXPECT_EQ(client.get_round_trip_count(), 2) << "the rest is prefetched with a reservation of its own";
+  EXPECT_GE(budget.get_used_bytes(), 20 * 500);
+  EXPECT_EQ(std::ranges::count(client.send_request("mn\r\n"), 'v'), 20 * 500);
+  EXPECT_EQ(client.get_round_trip_count(), 2);
+  EXPECT_EQ(budget.get_used_bytes(), 0);
 }
 
-class RemoteWindowTest : public testing::Test {
+class BufferBudgetTest : public testing::Test {
  protected:
-  static constexpr size_t kHalf = RemoteWindow::kWindowBytes / 2;
+  static constexpr size_t kHalf = 2 * kMiB;  // Of a level's share.
 
-  RemoteWindowTest() {
+  BufferBudgetTest() {
+    budget_.set_max_bytes(64 * kMiB);
     for (int index = 0; index < 4; ++index)
-      shares_.emplace_back(window_, [this, index] { grants_.push_back(index); });
+      reservations_.emplace_back(budget_, BufferBudget::kInput, [this, index] { grants_.push_back(index); });
   }
 
-  LargeReadBudget budget_;
-  RemoteWindow window_{budget_, [] {}};
+  bool request(size_t index, size_t level, size_t byte_count) {
+    return reservations_[index].request(budget_.select_remote_pool(level, byte_count), byte_count);
+  }
+
+  BufferBudget budget_;
   std::vector<int> grants_;
-  std::deque<RemoteWindow::Share> shares_;
+  std::deque<BufferBudget::Reservation> reservations_;
 };
 
-TEST_F(RemoteWindowTest, OversizedShareGetsTheWindowAloneAndInOrder) {
-  EXPECT_TRUE(shares_[0].try_acquire_bytes(0, kHalf));
-  EXPECT_FALSE(shares_[1].try_acquire_bytes(0, 64 * kMiB));
-  EXPECT_FALSE(shares_[2].try_acquire_bytes(0, 1));
-  EXPECT_TRUE(shares_[3].try_acquire_bytes(1, kHalf));
-  shares_[0].release_bytes();
+TEST_F(BufferBudgetTest, EachLevelGrantsInOrder) {
+  EXPECT_TRUE(request(0, 0, kHalf));
+  EXPECT_FALSE(request(1, 0, 2 * kHalf));
+  EXPECT_FALSE(request(2, 0, 1));
+  EXPECT_FALSE(reservations_[3].try_replace(BufferBudget::kRemoteReads, 1));
+  EXPECT_TRUE(request(3, 1, kHalf));
+  reservations_[0].resize(0);
   EXPECT_EQ(grants_, std::vector{1});
-  EXPECT_TRUE(shares_[1].try_acquire_bytes(0, 64 * kMiB));
-  shares_[1].shrink_to(kHalf);
+  EXPECT_TRUE(request(1, 0, 2 * kHalf));
+  EXPECT_FALSE(request(2, 0, 1));
+  reservations_[1].resize(kHalf);
+  EXPECT_EQ(grants_, (std::vector{1, 2}));
+  reservations_.clear();
+  EXPECT_EQ(budget_.get_used_bytes(), 0);
+}
+
+TEST_F(BufferBudgetTest, NextRoundQueuesBehindTheWaiters) {
+  EXPECT_TRUE(request(0, 0, 2 * kHalf));
+  EXPECT_FALSE(request(1, 0, 2 * kHalf));
+  EXPECT_FALSE(request(0, 0, 1));
+  EXPECT_EQ(grants_, std::vector{1});
+}
+
+TEST_F(BufferBudgetTest, WaiterThatLeavesUnblocksTheNext) {
+  EXPECT_TRUE(request(0, 0, kHalf));
+  EXPECT_FALSE(request(3, 0, 2 * kHalf));
+  EXPECT_FALSE(request(1, 0, kHalf));
+  reservations_.pop_back();
+  EXPECT_EQ(grants_, std::vector{1});
+}
+
+TEST_F(BufferBudgetTest, ValuesBeyondTheShareAreReadInTurnAndDelayNoSmallRead) {
+  EXPECT_TRUE(request(0, 0, 48 * kMiB));
+  EXPECT_FALSE(request(1, 1, 8 * kMiB));
+  EXPECT_FALSE(request(2, 1, 8 * kMiB));
+  EXPECT_TRUE(request(3, 0, kMiB));
+  EXPECT_FALSE(budget_.has_client_waiters());
+  reservations_[0].resize(0);
   EXPECT_EQ(grants_, (std::vector{1, 2}));
 }
 
-TEST_F(RemoteWindowTest, NextRoundQueuesBehindTheWaiters) {
-  EXPECT_TRUE(shares_[0].try_acquire_bytes(0, 2 * kHalf));
-  EXPECT_FALSE(shares_[1].try_acquire_bytes(0, 2 * kHalf));
-  EXPECT_FALSE(shares_[0].try_acquire_bytes(0, 1));
-  EXPECT_EQ(grants_, std::vector{1});
-}
-
-TEST_F(RemoteWindowTest, WaiterThatLeavesUnblocksTheNext) {
-  EXPECT_TRUE(shares_[0].try_acquire_bytes(0, kHalf));
-  EXPECT_FALSE(shares_[3].try_acquire_bytes(0, 2 * kHalf));
-  EXPECT_FALSE(shares_[1].try_acquire_bytes(0, kHalf));
-  shares_.pop_back();
-  EXPECT_EQ(grants_, std::vector{1});
+TEST_F(BufferBudgetTest, ThreadsNeitherExceedAShareNorLoseAWakeup) {
+  std::atomic<int> holder_count{0};
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 4; ++index) {
+    threads.emplace_back([&] {
+      std::promise<void> grant;
+      BufferBudget::Reservation reservation(budget_, BufferBudget::kInput, [&] { grant.set_value(); });
+      for (int count = 0; count < 2000; ++count) {
+        grant = {};
+        const std::future<void> granted = grant.get_future();
+        while (!reservation.request(BufferBudget::kRemoteReads, kHalf)) granted.wait();
+        EXPECT_LE(++holder_count, 2);
+        --holder_count;
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(budget_.get_used_bytes(), 0);
 }
 
 TEST(TurnTest, EndsWithTheFirstRequestAfterItsDeadline) {

@@ -65,6 +65,9 @@ std::string SessionClient::run_turn() {
       session_.process_requests(input_, output, harness_.get_time(), harness_.get_unix_time(), limits_).state;
   ++call_count_;
   EXPECT_FALSE(output.has_references());
+  while (state_ == Session::State::kAwaitsRemote && session_.may_prefetch(harness_.get_time()) &&
+         session_.prefetch_items(input_, harness_.get_time(), harness_.get_unix_time())) {
+  }
   reader_.deliver_reads();
   if (is_blocked()) harness_.serve_blocked_client();
   harness_.finish_requested_maintenance();

@@ -50,12 +50,9 @@ class SessionClient : private PageReader, private ClientChannel {
     read_delay_ = delay;
     has_read_timed_out_ = has_timed_out;
   }
-  // The next round of remote reads has to wait for its share.
-  void defer_next_read() { defers_read_ = true; }
-  size_t get_requested_share_bytes() const { return requested_share_bytes_; }
   void update_config(const TenantConfig& config) { context_.policy = std::make_shared<AccessPolicy>(config); }
   bool has_revoked_credential() const { return session_.has_revoked_credential(); }
-  void drop_remote_items() { session_.drop_remote_items(); }
+  void drop_remote_items() { session_.release_remote_memory(0); }
   PendingFills& get_pending_fills() const { return context_.tenant.pending_fills; }
   // Registers all writes of the input, as the connection does when it is delayed or in a round.
   void register_writes(const WriteSequencer::Registration& registration) {
@@ -70,6 +67,7 @@ class SessionClient : private PageReader, private ClientChannel {
   void close_connection() { has_peer_closed_ = true; }
   bool is_awaiting_fill() const { return state_ == Session::State::kAwaitsFill; }
   TimePoint get_fill_deadline() const { return session_.get_fill_deadline(); }
+  bool is_awaiting_memory() const { return state_ == Session::State::kAwaitsMemory; }
   bool is_woken() const { return is_woken_; }
   bool needs_input() const { return state_ == Session::State::kNeedsInput; }
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
@@ -87,10 +85,6 @@ class SessionClient : private PageReader, private ClientChannel {
     return receives_values_ ? std::min(unread_request_.size(), max_bytes) : 0;
   }
   size_t receive_bytes(std::span<char> destination) override;
-  bool reserve_remote_bytes(size_t byte_count, bool /*repeats_request*/) override {
-    requested_share_bytes_ = byte_count;
-    return !std::exchange(defers_read_, false);
-  }
   bool has_peer_closed() const override { return has_peer_closed_; }
   IpAddress get_peer_address() const override { return {}; }
 
@@ -105,8 +99,6 @@ class SessionClient : private PageReader, private ClientChannel {
   size_t max_sent_bytes_ = SIZE_MAX;
   std::optional<std::chrono::milliseconds> read_delay_;
   bool has_read_timed_out_ = false;
-  bool defers_read_ = false;
-  size_t requested_share_bytes_ = 0;
   bool receives_values_ = false;
   bool has_peer_closed_ = false;
   bool is_woken_ = false;

@@ -241,20 +241,49 @@ TEST_F(TextLimitTest, OverlongLineEndsTheSession) {
   EXPECT_TRUE(client_.is_closed());
 }
 
-TEST_F(TextLimitTest, OverlongRetrievalLineEndsTheSession) {
-  EXPECT_EQ(client_.send_request("get k" + std::string(kMaxRetrievalLineBytes - 5, ' ') + "\n", 4096),
-            "END\r\n");
-  EXPECT_EQ(client_.send_request("get k" + std::string(kMaxRetrievalLineBytes, ' '), 4096),
-            "CLIENT_ERROR line too long\r\n");
-  EXPECT_TRUE(client_.is_closed());
+class LongLineTest : public TextLimitTest {
+ protected:
+  LongLineTest() {
+    client_.send_request("ms k 1\r\nv\r\n");
+    while (absent_keys_.size() <= kMaxLineBytes)
+      absent_keys_ += " absent" + std::to_string(absent_keys_.size());
+  }
+
+  void expect_replies(const std::string& request, const std::string& replies) {
+    for (const size_t chunk_bytes : {size_t{1}, size_t{251}, kMaxLineBytes, SIZE_MAX})
+      EXPECT_EQ(client_.send_request(request + "mn\r\n", chunk_bytes), replies + "MN\r\n") << chunk_bytes;
+  }
+
+  const std::string hit_ = "VALUE k 0 1\r\nv\r\n";
+  std::string absent_keys_;
+};
+
+TEST_F(LongLineTest, IsExecutedAsItArrives) {
+  EXPECT_EQ(client_.send_request("get k" + absent_keys_ + " k k"), hit_ + hit_);
+  for (int index = 0; index < 2000; ++index)
+    ASSERT_EQ(client_.send_request(absent_keys_), index == 0 ? hit_ : "");
+  EXPECT_LE(client_.get_peak_input_bytes(), kMaxKeyBytes);
+  EXPECT_EQ(client_.send_request("\r\n"), "END\r\n");
 }
 
-TEST_F(TextLimitTest, KeyCountIsLimited) {
-  std::string request = "get";
-  for (size_t index = 0; index < kMaxKeysPerRequest; ++index) request += " k";
-  EXPECT_EQ(client_.send_request(request + "\r\n"), "END\r\n");
-  EXPECT_EQ(client_.send_request(request + " k\r\nmn\r\n"),
-            "CLIENT_ERROR too many keys in one request\r\nMN\r\n");
+TEST_F(LongLineTest, HasTheRepliesOfAShortOne) {
+  for (const std::string line_end : {"\n", "\r\n", "  \r\n"}) {
+    expect_replies("get  k" + absent_keys_ + " " + std::string(kMaxKeyBytes, 'x') + line_end,
+                   hit_ + "END\r\n");
+    expect_replies("gat 100 k" + std::string(2 * kMaxLineBytes, ' ') + "k" + line_end,
+                   hit_ + hit_ + "END\r\n");
+  }
+  EXPECT_EQ(client_.send_request("mg k t\r\n"), "HD t100\r\n");
+  expect_replies("gat never k" + absent_keys_ + "\r\n", "CLIENT_ERROR invalid exptime argument\r\n");
+}
+
+TEST_F(LongLineTest, OversizedKeyGivesAnErrorAfterTheEarlierValues) {
+  for (const size_t key_bytes : {kMaxKeyBytes + 1, 3 * kMaxLineBytes}) {
+    for (const std::string rest : {"\r\n", " k\r\n"}) {
+      expect_replies("get k" + absent_keys_ + " " + std::string(key_bytes, 'x') + rest,
+                     hit_ + "CLIENT_ERROR bad command line format\r\n");
+    }
+  }
 }
 
 TEST_F(TextLimitTest, OutputIsBoundedWithinOneRequest) {

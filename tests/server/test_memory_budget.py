@@ -88,8 +88,6 @@ def test_writes_beside_stalled_lines_stay_within_the_budget(fleet):
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(64, 64)
 
 
-@pytest.mark.xfail(reason="n167: each connection of a burst buffers a part of its line",
-                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_burst_of_multigets_stays_within_the_budget(fleet):
     connection_count = 6000
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -110,8 +108,6 @@ def test_burst_of_multigets_stays_within_the_budget(fleet):
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
 
 
-@pytest.mark.xfail(reason="n166: stalled lines that wait for their turns are closed one at a time",
-                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_stalled_lines_beyond_the_buffers_delay_no_other_line(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
     fleet.start()
@@ -125,8 +121,6 @@ def test_stalled_lines_beyond_the_buffers_delay_no_other_line(fleet):
         assert client.send_request(line + b"\r\n") == b"END"
 
 
-@pytest.mark.xfail(reason="n166: a line keeps its turn until its client has read the replies",
-                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
     fleet.start()
@@ -149,8 +143,6 @@ def test_slow_readers_beyond_the_buffers_delay_no_other_line(fleet):
         assert poller.poll(0)
 
 
-@pytest.mark.xfail(reason="n173: each reader keeps the unsent rest of a decompressed value",
-                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"))
     fleet.start()
@@ -165,8 +157,6 @@ def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
         assert server.connect("shop").stats()[b"memtide_buffered_bytes"] <= 4 * MIB
 
 
-@pytest.mark.xfail(reason="n193: an active client keeps the lines' turn without a limit",
-                   raises=(AssertionError, ConnectionError, TimeoutError), strict=False)
 def test_line_that_arrives_slowly_delays_no_other_line(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 1})
     fleet.start()

@@ -97,6 +97,13 @@ class AccessState {
   void release_copy_lock() { write_state_.copy_lock.release(); }
   // Frees the buffers of remote reads, which are then repeated if needed.
   void discard_remote_reads() { remote_items_.clear(); }
+  // While this is true, no CacheAccess may use the state.
+  bool has_pending_reads() const { return remote_items_.has_pending_reads(); }
+  // In place of CacheAccess::start_remote_reads, takes over the round that `other` has started for the
+  // operation.
+  void adopt_remote_reads(AccessState& other, TimePoint now) {
+    remote_items_.adopt_round(other.remote_items_, now);
+  }
   // While set, only required reads start. Other operations find the remote items that they lack unavailable.
   void set_shedding(bool is_shedding) { is_shedding_ = is_shedding; }
   bool is_shedding() const { return is_shedding_; }

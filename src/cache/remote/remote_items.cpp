@@ -13,6 +13,11 @@ constexpr Duration kMaxBacklogTime = std::chrono::milliseconds(50);
 }  // namespace
 
 void RemoteItems::discard_reads() {
+  if (has_pending_reads()) {
+    *transfer_ = {nullptr, true, std::move(reads_), std::move(page_reads_), std::move(record_buffer_)};
+    round_start_time_.reset();
+  }
+  transfer_.reset();
   // Frees the storage too, since an idle connection keeps its RemoteItems.
   reads_ = std::vector<Read>();
   page_reads_ = std::vector<PageRead>();
@@ -64,7 +69,7 @@ void RemoteItems::add_chunk_read(const Log& log, const Segment& segment, Chain& 
   reads_.back().key = log.get_sealing_key(segment);
 }
 
-std::span<PageRead> RemoteItems::allocate_destinations() {
+void RemoteItems::start_reads(PageReader& reader, std::function<void()> on_complete) {
   const std::span reads = std::span(reads_).last(page_reads_.size());
   size_t record_bytes = 0;
   for (const Read& read : reads) record_bytes += read.chain ? 0 : read.byte_count;
@@ -76,7 +81,20 @@ std::span<PageRead> RemoteItems::allocate_destinations() {
     read.bytes = read.chain ? read.buffer.get() : std::exchange(next_record, next_record + read.byte_count);
     page_reads_[index].destination = read.bytes;
   }
-  return page_reads_;
+  transfer_ = std::make_shared<Transfer>(Transfer{std::move(on_complete)});
+  reader.start_reads(page_reads_, [transfer = transfer_] {
+    transfer->is_pending = false;
+    if (const auto callback = std::exchange(transfer->on_complete, nullptr)) callback();
+  });
+}
+
+void RemoteItems::adopt_round(RemoteItems& other, TimePoint now) {
+  start_round(nullptr, now);
+  reads_.swap(other.reads_);
+  page_reads_.swap(other.page_reads_);
+  record_buffer_.swap(other.record_buffer_);
+  transfer_.swap(other.transfer_);
+  std::swap(total_bytes_, other.total_bytes_);
 }
 
 std::optional<size_t> RemoteItems::find_read(absl::FunctionRef<bool(const Read&)> predicate) {

@@ -1,10 +1,11 @@
 // The remote records that one connection has read for its current batch. A record is found by its log
 // position, so a result is used only while the index still refers to that very record. A chunk is found by
 // its chain and its offset in the value, whose bytes never change. Only verified bytes are returned. Not
-// thread-safe, and must not outlive the cache.
+// thread-safe. Neither it nor its reads may outlive the cache.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -22,11 +23,21 @@ class RemoteItems {
  public:
   enum class Outcome : uint8_t { kNotRequested, kFailed, kFenced, kDamaged, kVerified };
 
+  RemoteItems() = default;
+  ~RemoteItems() { discard_reads(); }
+  RemoteItems(const RemoteItems&) = delete;
+  RemoteItems& operator=(const RemoteItems&) = delete;
+
   // Called at the end of each batch, and cheap if the batch read nothing.
   void clear() {
     round_count_ = 0;
-    if (!reads_.empty()) discard_reads();
+    if (!reads_.empty() || transfer_) discard_reads();
   }
+
+  // While this is true, the results must not be used. Discarding them cancels the round's callback.
+  bool has_pending_reads() const { return transfer_ && transfer_->is_pending; }
+  // Starts a round that is the only one of `other`, whether or not that has completed.
+  void adopt_round(RemoteItems& other, TimePoint now);
 
   size_t get_byte_count() const {
     return total_bytes_ + (reads_.capacity() * (sizeof(Read) + sizeof(PageRead)));
@@ -55,8 +66,8 @@ class RemoteItems {
   void add_chunk_read(const Log& log, const Segment& segment, Chain& chain, const Chunk& chunk);
   // Sets PageRead::is_required of the reads that are added from now on.
   void set_required(bool is_required) { is_required_ = is_required; }
-  // Gives each read of this round its destination.
-  std::span<PageRead> allocate_destinations();
+  // Starts the reads of this round.
+  void start_reads(PageReader& reader, std::function<void()> on_complete);
 
   // Sets `record` with kVerified.
   Outcome find_record(const Log& log, const RecordSealer& sealer, const Segment& segment, uint32_t offset,
@@ -84,6 +95,15 @@ class RemoteItems {
     std::unique_ptr<char[]> buffer;
   };
 
+  // Shared with the reader's callback. It inherits the buffers of a round that is discarded in flight.
+  struct Transfer {
+    std::function<void()> on_complete;
+    bool is_pending = true;
+    std::vector<Read> reads;
+    std::vector<PageRead> page_reads;
+    std::unique_ptr<char[]> record_buffer;
+  };
+
   void add_read(const Log& log, const Segment& segment, uint32_t offset, uint32_t byte_count);
   // Returns the index of the first read that `predicate` accepts, searching from the previous result.
   std::optional<size_t> find_read(absl::FunctionRef<bool(const Read&)> predicate);
@@ -94,6 +114,7 @@ class RemoteItems {
   std::vector<Read> reads_;  // The kept ones, and then those of page_reads_.
   std::vector<PageRead> page_reads_;
   std::unique_ptr<char[]> record_buffer_;
+  std::shared_ptr<Transfer> transfer_;
   size_t total_bytes_ = 0;
   size_t search_start_ = 0;  // Operations look up their records in the order of the reads.
   uint32_t round_count_ = 0;

@@ -13,8 +13,11 @@ namespace memtide {
 namespace {
 
 constexpr size_t kMaxReadBytes = 128 * kKiB;
-// The requests of one read share a round trip to lenders, and must include all that arrived during the last.
-constexpr size_t kMaxReadBytesAfterRemoteRead = kMiB;
+// Requests for remote items, which are short, are read this far ahead. Large values stay in the kernel.
+constexpr size_t kMaxPrefetchedInputBytes = kMiB;
+constexpr size_t kSmallBufferBytes = Session::kSmallBufferBytes;
+// While memory is scarce, a turn has the budget to execute all that it reads.
+constexpr size_t kScarceWorkBytes = 256 * kKiB;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // Enough for a storage command with the longest key.
 constexpr size_t kCommandReadBytes = 384;
@@ -28,10 +31,9 @@ constexpr Duration kMaxBacklogGap = std::chrono::milliseconds(20);
 }  // namespace
 
 Connection::Connection(std::unique_ptr<Stream> stream, const ConnectionContext& context,
-                       std::function<void()> on_remote_complete, std::function<void()> on_runnable)
+                       std::function<void()> on_runnable)
     : pacing_waiter_(context.waits,
                      [this] {
-                       if (is_closed()) return;
                        record_events(EPOLLOUT, Clock::now());
                        on_runnable_();
                      }),
@@ -39,26 +41,33 @@ Connection::Connection(std::unique_ptr<Stream> stream, const ConnectionContext& 
       context_(&context.session),
       worker_(&context.worker),
       on_runnable_(std::move(on_runnable)),
-      waiter_(context.waits,
-              [this] {
-                if (!awaits_wakeup() || is_closed()) return;
-                resume();
-                on_runnable_();
-              }),
-      session_(*context_, *this, {std::move(on_remote_complete), waiter_.get_callback()}),
+      waiter_(context.waits, [this] { end_wait(); }),
+      session_(*context_, *this, {[this] { end_wait(); }, waiter_.get_callback()}),
       read_ahead_(*this, session_, context.closes, context.waits,
                   [this] {
-                    if (is_closed()) return;
                     read_ahead_.update(Clock::now());
                     on_runnable_();
                   }),
-      remote_share_(context.remote_window, on_runnable_),
+      input_bytes_(context_->tenant.buffers, BufferBudget::kInput),
+      reply_bytes_(context_->tenant.buffers, BufferBudget::kReplies),
+      next_step_bytes_(context_->tenant.buffers, BufferBudget::kInput, waiter_.get_callback()),
       request_timer_(context_->get_counters().request_states) {
   stream_->set_writable_callback(pacing_waiter_.get_callback());
 }
 
-size_t Connection::get_buffer_budget(size_t limit_bytes, size_t connection_count) {
-  return limit_bytes - std::min(connection_count * sizeof(Connection), limit_bytes / 2);
+void Connection::end_wait() {
+  if (is_delayed()) state_ = Session::State::kYielded;
+  has_prefetch_step_ = false;
+  unblock_sender();
+  on_runnable_();
+}
+
+// Each worker is taken to have as many connections, since the other workers' counts change too often.
+size_t Connection::get_free_bytes(size_t divisor) const {
+  const TenantContext& tenant = context_->tenant;
+  const size_t connection_count = context_->get_counters().open_connections * tenant.worker_counters.size();
+  return tenant.buffers.get_free_bytes(tenant.buffers.get_max_bytes() / divisor,
+                                       (connection_count * sizeof(Connection)) + tenant.tls_state_bytes);
 }
 
 void Connection::record_events(uint32_t events, TimePoint now) {
@@ -67,26 +76,51 @@ void Connection::record_events(uint32_t events, TimePoint now) {
   is_readable_ |= (events & EPOLLIN) != 0 || has_close_event_;
   if ((events & EPOLLIN) != 0) {
     arrivals_.record_readable(now);
-    if ((is_awaiting_remote() || remote_share_.is_waiting()) && session_.needs_backlog_sample(now))
+    has_prefetch_step_ = is_awaiting_remote();
+    if ((is_awaiting_remote() || state_ == Session::State::kAwaitsMemory) &&
+        session_.needs_backlog_sample(now))
       session_.record_backlog(input_.get_bytes(), now);
   }
-  is_writable_ |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
-  disable_unsent_limit_if_blocked();
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(is_writable_, true))
+    next_step_bytes_.resize(0);  // The rest of a line can wait again.
+  unblock_sender();
   if (!can_execute()) read_ahead_.update(now);
 }
 
-// A client that sends a whole pipeline before it reads would otherwise wait for the server, and the server
-// for it.
-void Connection::disable_unsent_limit_if_blocked() {
+// A client that sends a whole pipeline or line before it reads would otherwise wait for the server, and the
+// server for it.
+void Connection::unblock_sender() {
   constexpr size_t kMinBlockingBytes = ClientSocket::kMinBlockingBytes;
+  // A window can stay closed for a packet that has been read in part, so any unread byte counts.
+  has_line_step_ = !is_writable_ && is_readable_ && session_.is_within_long_line() &&
+                   input_.size() < kMaxReadAheadBytes &&
+                   input_.get_bytes().find('\n') == std::string_view::npos;
   if (is_writable_ || !has_unsent_limit_ || count_readable_bytes(kMinBlockingBytes) < kMinBlockingBytes)
     return;
   has_unsent_limit_ = false;
   get_socket().set_unsent_limit(false);
 }
 
+void Connection::read_rest_of_line() {
+  has_line_step_ = false;
+  if (!next_step_bytes_.request(BufferBudget::kInput, kMaxReadBytes)) return;
+  append_input(kMaxReadBytes);
+  account_buffers();
+  next_step_bytes_.resize(0);
+  unblock_sender();
+}
+
+void Connection::prefetch_items(TimePoint now) {
+  has_prefetch_step_ = false;
+  if (!is_writable_ || get_free_bytes() == 0 || !session_.may_prefetch(now)) return;
+  const auto may_read = [this] { return is_readable_ && input_.size() < kMaxPrefetchedInputBytes; };
+  if (may_read()) append_input(kMaxReadBytes);
+  has_prefetch_step_ = session_.prefetch_items(input_, now, get_unix_time()) ||
+                       (may_read() && !session_.has_unscanned_input());
+}
+
 bool Connection::can_execute() const {
-  if (is_closed() || is_delayed() || !is_writable_ || read_ahead_.is_in_round()) return false;
+  if (is_delayed() || !is_writable_ || read_ahead_.is_in_round()) return false;
   return is_readable_ || has_short_write_ || state_ != Session::State::kNeedsInput;
 }
 
@@ -97,68 +131,85 @@ RequestState Connection::get_request_state() const {
   if (state_ == Session::State::kAwaitsWrite || session_.awaits_copy_lock())
     return RequestState::kPendingWrite;
   if (state_ == Session::State::kAwaitsFill) return RequestState::kFill;
-  if (remote_share_.is_waiting()) return RequestState::kRemoteWindow;
+  if (next_step_bytes_.is_requested()) return RequestState::kBufferMemory;
+  if (state_ == Session::State::kAwaitsMemory) return RequestState::kRemoteWindow;
   if (read_ahead_.is_in_round()) return RequestState::kPendingWrite;
-  return is_replying() || !input_.empty() ? RequestState::kClientSocket : RequestState::kIdle;
+  return is_replying() || !input_.empty() || session_.is_within_long_line() ? RequestState::kClientSocket
+                                                                            : RequestState::kIdle;
 }
 
-// Unread bytes count, so that a line which must wait for its turn leaves them in the kernel.
-bool Connection::has_long_line() {
-  if (!is_within_line() || input_.size() < kMinReadBytes) return false;
-  if (input_.size() > kSmallBufferBytes) return true;
-  const size_t missing_bytes = kSmallBufferBytes + 1 - input_.size();
-  if (count_readable_bytes(missing_bytes) < missing_bytes) return false;
-  std::array<char, kSmallBufferBytes> buffer{};
-  return stream_->peek_bytes({buffer.data(), missing_bytes}).find('\n') == std::string_view::npos;
-}
-
-void Connection::run_turn(TimePoint now, size_t work_bytes, size_t free_bytes) {
+bool Connection::run_turn(TimePoint now, size_t work_bytes) {
   last_activity_time_ = now;
   const uint64_t initial_bytes = count_transferred_bytes();
-  size_t done_bytes = kTurnWorkBytes;
+  const size_t free_bytes = get_free_bytes();
   if (has_short_write_) send_replies(worker_->output, 0);
   if (free_bytes == 0 && is_writable_) is_writable_ = get_socket().is_writable();
-  if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed) {
-    const bool is_scarce = free_bytes == 0;
-    const bool is_new_batch = state_ == Session::State::kNeedsInput;
-    const size_t read_bytes = has_read_remotely_
-                                  ? std::clamp(free_bytes / 4, kMaxReadBytes, kMaxReadBytesAfterRemoteRead)
-                                  : kMaxReadBytes;
-    done_bytes += process_input(now, is_scarce ? kMinReadBytes : std::min(read_bytes, work_bytes),
-                                {.work_bytes = work_bytes,
-                                 .output_bytes = is_scarce ? kSmallBufferBytes : work_bytes,
-                                 .input_bytes = is_scarce ? kMinReadBytes : kMaxReadBytes,
-                                 .deadline = now + worker_->slice_length});
-    has_read_remotely_ =
-        is_awaiting_remote() || state_ == Session::State::kDeferred || (has_read_remotely_ && !is_new_batch);
-    // One send then takes the replies before and after the remote read. None waits for a second one.
-    if (is_awaiting_remote() && is_new_batch) {
-      retain_replies(worker_->output, 0, worker_->output.size());
-    } else {
-      send_replies(worker_->output, 0);
-    }
+  if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed)
+    execute_requests(now, work_bytes, free_bytes == 0);
+  if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) return false;
+  jobs_.add_work(kTurnWorkBytes + count_transferred_bytes() - initial_bytes);
+  if (needs_input() && is_writable_ && !session_.has_partial_value() && !session_.is_within_long_line()) {
+    jobs_.finish_job();
+    if (!std::exchange(has_unsent_limit_, true)) get_socket().set_unsent_limit(true);
   }
-  done_bytes += count_transferred_bytes() - initial_bytes;
-  const bool is_idle = state_ == Session::State::kNeedsInput && is_writable_ && !is_readable_ &&
-                       !session_.has_partial_value() && !has_long_line();
-  jobs_.add_work(done_bytes);
-  if (is_idle) jobs_.finish_job();
-  if (is_idle && !std::exchange(has_unsent_limit_, true)) get_socket().set_unsent_limit(true);
-  disable_unsent_limit_if_blocked();
-  if (!is_writable_) {  // Other clients' appends must not wait for this one to read.
-    if (session_.awaits_copy_lock()) resume();
-    session_.release_copy_lock();
-  }
-  update_remote_share(free_bytes);
-  if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) return close();
+  release_resources(free_bytes);
+  unblock_sender();
+  has_prefetch_step_ = is_awaiting_remote() && (is_readable_ || session_.has_unscanned_input());
   if (state_ == Session::State::kAwaitsFill) waiter_.set_deadline(session_.get_fill_deadline());
   if (is_blocked()) context_->tenant.cache->add_waiter(waiter_.make_weak_callback());
   if (is_drained()) read_ahead_.record_idle();
   read_ahead_.update(now);
+  return true;
+}
+
+void Connection::execute_requests(TimePoint now, size_t work_bytes, bool is_scarce) {
+  const bool is_new_batch = state_ == Session::State::kNeedsInput;
+  const Session::Limits limits =
+      is_scarce ? Session::Limits{kScarceWorkBytes, kSmallBufferBytes, kMinReadBytes}
+                : Session::Limits{work_bytes, work_bytes, kMaxReadBytes, now + worker_->slice_length};
+  jobs_.add_work(process_input(now, std::min(limits.input_bytes, work_bytes), limits));
+  has_read_remotely_ = is_awaiting_remote() || (has_read_remotely_ && !is_new_batch);
+  // One send then takes the replies before and after the remote read. None waits for a second one.
+  if (is_awaiting_remote() && is_new_batch) {
+    retain_replies(worker_->output, 0, worker_->output.size());
+  } else {
+    send_replies(worker_->output, 0);
+  }
+}
+
+// A connection keeps what others may wait for only while it runs, or waits for that itself.
+void Connection::release_resources(size_t free_bytes) {
+  if (!is_writable_) {
+    if (state_ == Session::State::kAwaitsMemory || is_awaiting_remote() || session_.awaits_copy_lock())
+      state_ = Session::State::kYielded;
+    session_.release_copy_lock();
+  }
+  const RequestState state = get_request_state();
+  if (state != RequestState::kWorkerQueue && state != RequestState::kRemoteRead &&
+      state != RequestState::kRemoteWindow)
+    session_.release_remote_memory(free_bytes);
+  account_buffers();
+  if (!is_delayed() || state != RequestState::kBufferMemory) next_step_bytes_.resize(0);
+}
+
+void Connection::account_buffers() {
+  const size_t unsent_bytes = has_short_write_ ? output_.capacity() : 0;
+  reply_bytes_.resize(unsent_bytes);
+  input_bytes_.resize(input_.capacity() + output_.capacity() - unsent_bytes + session_.get_buffered_bytes() +
+                      stream_->get_buffered_bytes());
 }
 
 void Connection::run_read_ahead_step(TimePoint now) {
-  read_ahead_.run_step(now);
+  if (has_prefetch_step_ && !read_ahead_.is_in_round()) {
+    prefetch_items(now);
+  } else if (read_ahead_.has_step()) {
+    read_ahead_.run_step(now);
+  } else if (has_line_step_) {
+    read_rest_of_line();
+  } else {
+    has_prefetch_step_ = false;
+  }
+  account_buffers();
   jobs_.add_work(kTurnWorkBytes);
 }
 
@@ -192,7 +243,6 @@ size_t Connection::process_input(TimePoint now, size_t read_bytes, const Session
       session_.record_input(arrivals_.get_oldest_time());
   } while (may_read_again && state_ == Session::State::kNeedsInput && is_readable_ && is_writable_ &&
            !has_failed_ && worker_->output.size() < limits.output_bytes &&
-           (limits.input_bytes == kMaxReadBytes || !has_long_line()) &&
            count_transferred_bytes() - initial_bytes + hidden_bytes + worker_->output.size() <
                limits.work_bytes);
   if (has_ended_ && state_ == Session::State::kNeedsInput) state_ = Session::State::kClosed;
@@ -216,7 +266,8 @@ uint64_t Connection::count_transferred_bytes() const {
 
 bool Connection::is_movable() const {
   return state_ == Session::State::kNeedsInput && can_execute() && !has_short_write_ && !has_peer_closed() &&
-         !session_.has_partial_value() && !session_.has_registered_writes() && !stream_->is_paced();
+         !next_step_bytes_.is_requested() && !session_.has_partial_value() &&
+         !session_.has_registered_writes() && !stream_->is_paced();
 }
 
 void Connection::set_context(const ConnectionContext& context, TimePoint now) {
@@ -226,19 +277,8 @@ void Connection::set_context(const ConnectionContext& context, TimePoint now) {
   waiter_.set_queue(context.waits);
   pacing_waiter_.set_queue(context.waits);
   read_ahead_.set_queue(context.waits);
-  remote_share_.set_window(context.remote_window);
   request_timer_.set_counters(context_->get_counters().request_states, now);
   stream_->get_socket().set_tenant_count(context_->get_counters().open_connections);
-}
-
-void Connection::close() {
-  stream_.reset();
-  session_.withdraw_writes();
-  read_ahead_.stop();
-  waiter_.cancel_deadline();
-  input_.release();
-  output_.release();
-  if (!is_awaiting_remote()) remote_share_.release_bytes();
 }
 
 // Turns do not show all activity: the kernel sends replies by itself, and after a pause of the server it has
@@ -253,7 +293,7 @@ bool Connection::is_inactive_for(Duration duration, TimePoint now) {
 }
 
 bool Connection::is_excluded() const {
-  return !is_closed() && (!stream_->is_admitted_by(*context_->policy) || session_.has_revoked_credential());
+  return !stream_->is_admitted_by(*context_->policy) || session_.has_revoked_credential();
 }
 
 // A short leftover joins the new bytes in the worker's buffer. A long one stays, so that each of its bytes is
@@ -326,10 +366,8 @@ ReadAhead::Source::Status Connection::get_status() const {
 
 // Without memory, it reads one command at a time up to kMinReadBytes, and stops at a value that exceeds that.
 size_t Connection::choose_read_ahead_bytes() {
-  const TenantContext& tenant = context_->tenant;
-  const size_t limit_bytes = get_buffer_budget(context_->policy->get_config().max_buffered_bytes / 2,
-                                               tenant.count_open_connections());
-  if (session_.is_authenticated() && tenant.get_buffered_bytes() + input_.size() < limit_bytes)
+  if (session_.is_authenticated() &&
+      context_->tenant.pending_writes.get_byte_count() + input_.size() < get_free_bytes(2))
     return kMaxReadBytes;
   const size_t max_bytes = subtract_saturating(kMinReadBytes, input_.size());
   if (max_bytes == 0) return 0;
@@ -340,13 +378,15 @@ size_t Connection::choose_read_ahead_bytes() {
 size_t Connection::extend_input() {
   if (!is_readable_ || input_.size() >= kMaxReadAheadBytes || state_ == Session::State::kClosed) return 0;
   const size_t max_bytes = choose_read_ahead_bytes();
-  if (max_bytes == 0) return 0;
+  const size_t received_bytes = max_bytes > 0 ? append_input(max_bytes) : 0;
+  if (received_bytes > 0) get_socket().acknowledge_input();
+  return received_bytes;
+}
+
+size_t Connection::append_input(size_t max_bytes) {
   char* tail = worker_->input.reserve_tail(max_bytes);
   const size_t received_bytes = receive_bytes({tail, max_bytes});
-  if (received_bytes > 0) {
-    input_.append({tail, received_bytes});
-    get_socket().acknowledge_input();
-  }
+  if (received_bytes > 0) input_.append({tail, received_bytes});
   if (state_ == Session::State::kNeedsInput && (received_bytes > 0 || has_ended_))
     state_ = Session::State::kYielded;
   return received_bytes;
@@ -397,20 +437,8 @@ void Connection::retain_replies(ReplyBuffer& replies, size_t first_offset, size_
   replies.clear();
 }
 
-bool Connection::reserve_remote_bytes(size_t byte_count, bool repeats_request) {
-  if (repeats_request && remote_share_.is_held()) return true;
-  return is_writable_ && remote_share_.try_acquire_bytes(jobs_.get_level(byte_count), byte_count);
-}
-
-// A connection keeps its share only while nothing but the server delays it.
-void Connection::update_remote_share(size_t free_bytes) {
-  if (remote_share_.is_waiting() && is_writable_) return;
-  if (is_awaiting_remote() || is_runnable()) {
-    remote_share_.shrink_to(session_.get_needed_remote_bytes());
-    return;
-  }
-  if (session_.get_remote_bytes() > free_bytes) session_.drop_remote_items();
-  remote_share_.release_bytes();
+bool Connection::reserve_reply_bytes(size_t byte_count) {
+  return get_free_bytes() > 0 || next_step_bytes_.request(BufferBudget::kReplies, byte_count);
 }
 
 }  // namespace memtide

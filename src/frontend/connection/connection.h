@@ -5,6 +5,11 @@
 // within a large value. Readiness is edge-triggered: a short read or write shows that the socket is exhausted
 // without a further call.
 //
+// No request waits for another connection's buffers, since a stalled client would then stall healthy ones.
+// Once they take a quarter of `max_buffered`, memory is scarce, and turns leave next to nothing in them
+// instead. Only what cannot be divided waits for the BufferBudget: remote reads, a long decompressed reply,
+// and the rest of a line whose client reads nothing before it has sent that.
+//
 // Not thread-safe.
 #pragma once
 
@@ -19,7 +24,6 @@
 #include "frontend/connection/read_ahead.h"
 #include "frontend/connection/waiter.h"
 #include "frontend/scheduling/arrival_tracker.h"
-#include "frontend/scheduling/remote_window.h"
 #include "frontend/scheduling/request_timer.h"
 #include "frontend/session/session.h"
 #include "frontend/stream/stream.h"
@@ -40,37 +44,29 @@ struct WorkerState {
 struct ConnectionContext {
   const SessionContext& session;
   WorkerState& worker;
-  RemoteWindow& remote_window;
   WaitQueue& waits;
   CloseMonitor& closes;
 };
 
 class Connection final : private ClientChannel, private ReadAhead::Source {
  public:
-  // A turn that is short of memory leaves about this much in the connection's buffers at most.
-  static constexpr size_t kSmallBufferBytes = 16 * kKiB;
-
-  // After `on_remote_complete` the owner calls resume, or destroys the connection. `on_runnable` reports that
-  // is_runnable has become true by itself.
+  // `on_runnable` reports that is_runnable may have become true by itself.
   Connection(std::unique_ptr<Stream> stream, const ConnectionContext& context,
-             std::function<void()> on_remote_complete, std::function<void()> on_runnable);
-
-  // The part of `limit_bytes` that is left for buffers. The connections themselves take at most half, so that
-  // idle ones never make memory scarce.
-  static size_t get_buffer_budget(size_t limit_bytes, size_t connection_count);
+             std::function<void()> on_runnable);
 
   // Records the epoll `events` of the socket.
   void record_events(uint32_t events, TimePoint now);
 
   // True if run_turn can make progress.
   bool is_runnable() const { return has_read_ahead_step() || can_execute(); }
-  // True if the next turn is one of ReadAhead. It executes nothing, and is allowed during any wait.
-  bool has_read_ahead_step() const { return read_ahead_.has_step() && !can_execute(); }
+  // True if the next turn only reads ahead. It executes nothing, and is allowed during any wait.
+  bool has_read_ahead_step() const {
+    return (read_ahead_.has_step() || has_prefetch_step_ || has_line_step_) && !can_execute();
+  }
   void run_read_ahead_step(TimePoint now);
-  // Requires !has_read_ahead_step().
-  // Does about `work_bytes` of work. `free_bytes` is the memory that buffers may
-  // still take. Without any, the connection reads little, and writes only if the socket has space.
-  void run_turn(TimePoint now, size_t work_bytes, size_t free_bytes);
+  // Requires is_runnable() and !has_read_ahead_step(). Does about `work_bytes` of work. Returns false if the
+  // connection has ended, and is to be destroyed.
+  bool run_turn(TimePoint now, size_t work_bytes);
   // What the connection does between turns, unless its group holds it back.
   RequestState get_request_state() const;
   RequestTimer& get_request_timer() { return request_timer_; }
@@ -79,7 +75,6 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
 
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
-  void resume() { state_ = Session::State::kYielded; }
 
   void join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint now) {
     read_ahead_.join_round(std::move(round), now);
@@ -96,27 +91,12 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // Requires is_movable(). Call it on the present worker, and everything else on that of `context`.
   void set_context(const ConnectionContext& context, TimePoint now);
 
-  // Closes the socket. The object must live on while is_awaiting_remote().
-  void close();
-  bool is_closed() const { return stream_ == nullptr; }
-  // Requires an open connection.
   int get_descriptor() const { return get_socket().get_descriptor(); }
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
 
-  size_t get_buffered_bytes() const {
-    return input_.capacity() + output_.capacity() + session_.get_frame_bytes() + session_.get_remote_bytes() +
-           (is_closed() ? 0 : stream_->get_buffered_bytes());
-  }
-  // Those that the RemoteWindow does not bound.
-  size_t get_budgeted_bytes() const {
-    return get_buffered_bytes() - (remote_share_.is_held() ? session_.get_remote_bytes() : 0);
-  }
-  bool is_within_line() const {
-    return state_ == Session::State::kNeedsInput && !input_.empty() && session_.get_missing_bytes() == 0;
-  }
-  // True if the next turn would extend a long retrieval line, which cannot be executed in parts.
-  bool has_long_line();
+  // Without remote reads that have a reservation.
+  size_t get_buffered_bytes() const { return input_bytes_.get_byte_count() + reply_bytes_.get_byte_count(); }
   // True if only the client can end the connection's wait.
   bool is_waiting_for_client() const {
     return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round() && !stream_->is_paced();
@@ -124,26 +104,30 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
   bool is_inactive_for(Duration duration, TimePoint now);
-  // 0 unless the connection waits for the rest of a request.
-  size_t get_incomplete_request_bytes() const {
-    return state_ == Session::State::kNeedsInput && is_writable_ ? input_.size() : 0;
-  }
 
  private:
   bool needs_input() const { return state_ == Session::State::kNeedsInput && !is_readable_; }
-  bool awaits_wakeup() const {
-    return is_blocked() || state_ == Session::State::kAwaitsFill || state_ == Session::State::kAwaitsWrite;
+  // True if the connection waits for the server, but not for a turn. waiter_ ends that.
+  bool is_delayed() const {
+    return state_ != Session::State::kNeedsInput && state_ != Session::State::kYielded &&
+           state_ != Session::State::kClosed;
   }
-  // True if the connection waits for the server, but not for a turn.
-  bool is_delayed() const { return is_awaiting_remote() || awaits_wakeup() || remote_share_.is_waiting(); }
+  void end_wait();
   bool can_execute() const;
+  // What buffers may still take of that part of `max_buffered`. Memory is scarce without any of a quarter.
+  size_t get_free_bytes(size_t divisor = 4) const;
+  void execute_requests(TimePoint now, size_t work_bytes, bool is_scarce);
+  void release_resources(size_t free_bytes);
+  void account_buffers();
+  void prefetch_items(TimePoint now);
+  void read_rest_of_line();
   size_t process_input(TimePoint now, size_t read_bytes, const Session::Limits& limits);
   size_t choose_read_bytes(size_t max_bytes, const Session::Limits& limits, bool is_first_read) const;
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.
   ByteBuffer* receive_input(size_t max_bytes);
   void retain_input(ByteBuffer& input);
-  void disable_unsent_limit_if_blocked();
+  void unblock_sender();
   size_t count_readable_bytes(size_t max_bytes) override;
   size_t receive_bytes(std::span<char> destination) override;
   bool awaits_round() override { return read_ahead_.awaits_round(waiter_); }
@@ -151,23 +135,26 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   const ClientSocket& get_socket() const override { return stream_->get_socket(); }
   size_t choose_read_ahead_bytes();
   size_t extend_input() override;
+  size_t append_input(size_t max_bytes);
   std::string_view get_input() const override { return input_.get_bytes(); }
   IpAddress get_peer_address() const override { return get_socket().get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   bool has_unsent_replies() const override { return has_short_write_; }
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
-  bool reserve_remote_bytes(size_t byte_count, bool repeats_request) override;
-  void update_remote_share(size_t free_bytes);
+  bool reserve_reply_bytes(size_t byte_count) override;
+  size_t get_level(size_t added_bytes) const override { return jobs_.get_level(added_bytes); }
 
   Waiter pacing_waiter_;  // Outlives the stream, which wakes it.
   std::unique_ptr<Stream> stream_;
   const SessionContext* context_;
   WorkerState* worker_;
   const std::function<void()> on_runnable_;
-  Waiter waiter_;  // Ends awaits_wakeup().
+  Waiter waiter_;
   Session session_;
   ReadAhead read_ahead_;
-  RemoteWindow::Share remote_share_;
+  BufferBudget::Reservation input_bytes_;
+  BufferBudget::Reservation reply_bytes_;
+  BufferBudget::Reservation next_step_bytes_;  // For a reply or a read, until these two include it.
   Session::State state_ = Session::State::kNeedsInput;
   bool is_readable_ = false;
   bool is_writable_ = true;
@@ -177,7 +164,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool has_urgent_data_ = false;    // A read stops at its mark, so a short one does not show an empty socket.
   bool has_ended_ = false;          // The end of the stream has been read.
   bool has_failed_ = false;         // The turn ends by closing the socket.
-  bool has_read_remotely_ = false;  // For the previous input, so the next read is long.
+  bool has_read_remotely_ = false;  // For the previous input.
+  bool has_prefetch_step_ = false;
+  bool has_line_step_ = false;        // See read_rest_of_line.
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
   size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;

@@ -1,11 +1,7 @@
-// One tenant's connections on one worker: gives them turns (see turn_queue.h) and bounds their buffers.
+// One tenant's connections on one worker: gives them turns (see turn_queue.h), and closes inactive ones.
 //
-// No connection waits for another's memory, since a stalled client would then stall healthy ones. Once the
-// group's buffers take a quarter of its share of `max_buffered`, turns leave next to nothing in them instead.
-// Only a long retrieval line cannot be handled so: once the tenant has three quarters of `max_buffered`,
-// one connection at a time extends one, and while others wait for that, clients that have stalled within a
-// retrieval line are closed. While the tenant exceeds `max_buffered`, so are those that have stalled with a
-// large buffer or within a request, the longest stall first.
+// One rule frees memory. While the tenant exceeds `max_buffered`, or a connection waits for memory that only
+// clients can free, the stalled connections that hold some are closed, the longest stall first.
 //
 // Used only on the worker's thread.
 #pragma once
@@ -21,7 +17,7 @@
 #include "base/system/listening_socket.h"
 #include "frontend/connection/connection.h"
 #include "frontend/connection/connection_mover.h"
-#include "frontend/scheduling/counting_page_reader.h"
+#include "frontend/connection/group_page_reader.h"
 #include "frontend/scheduling/scheduler.h"
 #include "frontend/scheduling/turn_queue.h"
 
@@ -35,15 +31,13 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
       boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   // A connection with its scheduling state. The worker's epoll events point to it. The QueueHook is for
-  // line_waiters_.
+  // buffering_entries_.
   struct Entry : TurnHook, QueueHook {
     Entry(ConnectionGroup& owner, std::unique_ptr<Stream> stream);
 
     ConnectionGroup* group;
     Connection connection;
     std::list<Entry>::iterator position;
-    size_t buffered_bytes = 0;  // As the sums include them.
-    size_t budgeted_bytes = 0;
     const int descriptor;
     ActivityHook activity_hook;
     LoadBalancer::Client balancer_client;
@@ -67,7 +61,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void update_policy(std::shared_ptr<const AccessPolicy> policy);
   // Closes the connections to addresses that `sockets` do not serve.
   void close_unserved_connections(const ListeningSockets& sockets);
-  // Closes all connections. `on_closed` is called once none awaits a remote read.
+  // Closes all connections. `on_closed` is called once their remote reads have completed.
   void close_connections(std::function<void()> on_closed);
 
  private:
@@ -78,47 +72,35 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   bool try_move_connection(Entry& entry, TimePoint now);
   // Also records the RequestState of `entry` from `now` on, so it follows each change of that.
   void schedule_connection(Entry& entry, TimePoint now = Clock::now());
-  void resume_connection(Entry& entry);
+  void handle_read_change();
   // Starts turns of `level` for `duration`, and advances `now`.
   void run_level(size_t level, TimePoint& now, Duration duration);
   void run_connection(Entry& entry, TimePoint& now, size_t work_bytes);
-  uint64_t get_buffer_limit() const;
-  bool has_space_for_lines() const;
-  bool is_tenant_full() const;
-  // Returns false if `entry` has to wait for that.
-  bool may_extend_line(Entry& entry);
-  void release_long_line_lock(Entry& entry);
-  // Records the connection's buffers, or none if it is about to be destroyed or moved.
-  void account_buffers(Entry& entry, bool is_leaving = false);
-  // Of `max_buffered`.
-  size_t get_share_bytes() const;
-  // Destroys `entry` unless it awaits a remote read.
+  // Call after each turn.
+  void record_buffers(Entry& entry);
+  // Destroys `entry`.
   void close_connection(Entry& entry);
   void close_connections_if(const std::function<bool(Entry&)>& predicate);
-  bool should_evict(Entry& entry, bool are_lines_waiting, TimePoint now) const;
   void close_inactive_connections();
   void arm_timer();
 
   Worker& worker_;
-  CountingPageReader page_reader_;
+  GroupPageReader page_reader_;
   SessionContext context_;
-  RemoteWindow remote_window_;
   const std::shared_ptr<WaitQueue> waits_;
   CloseMonitor& closes_;
   ConnectionMover& mover_;
-  std::list<Entry> entries_;                       // In the order of their last turns.
+  std::list<Entry> entries_;
   absl::flat_hash_map<int, Entry*> open_entries_;  // By descriptor.
   // Includes all that may have a backlog, so that a round visits no idle connection.
   boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, ActivityHook, &Entry::activity_hook>,
                          boost::intrusive::constant_time_size<false>>
       active_entries_;
   TurnQueue<Entry> runnable_entries_;
-  IntrusiveQueue<Entry> line_waiters_;
-  Entry* line_owner_ = nullptr;  // May extend its long line although memory is scarce.
-  size_t budgeted_bytes_ = 0;
+  IntrusiveQueue<Entry> buffering_entries_;  // In the order of their last turns.
   size_t next_level_ = 0;
   boost::asio::steady_timer timer_;
-  std::optional<Duration> timer_interval_;  // While the timer is armed.
+  bool is_timer_armed_ = false;
   std::function<void()> on_closed_;
 };
 

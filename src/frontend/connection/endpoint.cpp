@@ -39,7 +39,10 @@ Endpoint::Endpoint(EndpointResources& resources, const TenantConfig& config, std
       listener_(resources, tenant_, closes_, config,
                 {.select_worker = [this] { return resources_.balancer.select_worker(Clock::now()); },
                  .add_stream = std::bind_front(&Endpoint::add_stream, this)}) {
-  set_memory_limits(config);
+  tenant_.buffers.set_max_bytes(config.max_buffered_bytes);
+  tenant_.post_task = [this](std::function<void()> task) {
+    asio::post(resources_.task_thread, std::move(task));
+  };
   for (const auto& worker : resources.workers) {
     groups_.push_back(
         std::make_shared<ConnectionGroup>(*worker, tenant_, closes_, mover_, listener_.get_policy()));
@@ -61,14 +64,10 @@ Endpoint::~Endpoint() {
   }
 }
 
-void Endpoint::set_memory_limits(const TenantConfig& config) {
-  tenant_.large_reads.set_max_bytes(config.max_buffered_bytes / 2);
-}
-
 void Endpoint::update_config(const TenantConfig& config) {
   const ConnectionMover::Pause pause = mover_.pause_moves();
   run_and_wait(resources_.acceptor_context, [&] {
-    set_memory_limits(config);
+    tenant_.buffers.set_max_bytes(config.max_buffered_bytes);
     listener_.update_config(config);
     for (size_t index = 0; index < groups_.size(); ++index) {
       run_and_wait(*resources_.workers[index],

@@ -2,6 +2,7 @@
 // worker that the LoadBalancer selects, and starts the rounds of the CloseMonitor.
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
 #include <memory>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct EndpointResources : ListenerResources {
   std::vector<std::unique_ptr<Worker>> workers;
   boost::asio::steady_timer tick_timer{acceptor_context};
   PauseDetector pauses{[this] { boost::asio::post(acceptor_context, [this] { schedule_tick(); }); }};
+  boost::asio::thread_pool task_thread{1};  // See TenantContext::post_task.
   uint32_t page_bytes = 0;
 };
 
@@ -40,7 +42,6 @@ class Endpoint final : public TenantEndpoint {
   LatencyByTier get_latency() const override { return tenant_.get_latency(); }
 
  private:
-  void set_memory_limits(const TenantConfig& config);
   // These run on the acceptor thread.
   void start_round();
   void dispatch_round(const std::shared_ptr<const CloseMonitor::Round>& round);

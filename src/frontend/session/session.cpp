@@ -13,8 +13,6 @@ namespace {
 
 using WriteDecision = WriteSequencer::WriteDecision;
 
-// Requests whose memory accesses are prefetched together.
-constexpr size_t kGroupSize = 64;
 // Each takes about as long as copying this much.
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
@@ -29,19 +27,20 @@ constexpr Duration kMaxAuthenticationWait = std::chrono::seconds(2);
 Session::Session(const SessionContext& context, ClientChannel& channel, Callbacks callbacks)
     : context_(&context),
       channel_(channel),
-      on_remote_complete_(std::move(callbacks.on_remote_complete)),
       access_state_(callbacks.on_wake),
+      remote_reads_(access_state_, context.tenant, std::move(callbacks.on_remote_complete),
+                    callbacks.on_wake),
       sequencer_(context.tenant, callbacks.on_wake),
       fill_client_(context.tenant.pending_fills, std::move(callbacks.on_wake)) {}
 
 Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& output, TimePoint now,
                                             UnixSeconds unix_now, const Limits& limits) {
-  Call call{input, output, now, unix_now, limits};
-  call.previous_authentication_wait = std::exchange(authentication_wait_, std::nullopt);
+  if (access_state_.has_pending_reads()) return {.state = State::kAwaitsRemote};
+  Call call{*context_, channel_, input, output, now, unix_now, limits};
   if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
   sequencer_.end_wait();
   const BacklogMonitor::QueueState queue = get_queue_state(now);
-  access_state_.set_shedding(backlog_monitor_.check_shedding(queue, awaited_item_bytes_ > 0));
+  access_state_.set_shedding(backlog_monitor_.check_shedding(queue, remote_reads_.has_started_item()));
   const Duration lender_wait_time = access_state_.get_lender_wait_time();
   const size_t input_bytes = input.size();
   do {
@@ -52,6 +51,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
     backlog_monitor_.record_outage();
   sequencer_.finish_call(input_bytes - input.size(),
                          call.progress.state == State::kNeedsInput && input.empty());
+  remote_reads_.finish_call(call, input_bytes - input.size(), sequencer_.get_executed_count());
   record_latency(call.progress);
   if (call.progress.state == State::kYielded) context_->get_counters().yields.add(1);
   if (decoder_.oversized_store_count > 0)
@@ -69,15 +69,29 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   return call.progress;
 }
 
+// Once a request is late, the link is the limit, and BacklogMonitor must see the queue.
+bool Session::may_prefetch(TimePoint now) const {
+  return remote_reads_.may_prefetch() && !get_queue_state(now).is_late() &&
+         !backlog_monitor_.is_overloaded(now) && !access_state_.has_waited_for_lender();
+}
+
+bool Session::prefetch_items(ByteBuffer& input, TimePoint now, UnixSeconds unix_now) {
+  ReplyBuffer output;
+  const Limits limits;
+  Call call{*context_, channel_, input, output, now, unix_now, limits};
+  return has_unscanned_input() &&
+         remote_reads_.prefetch_items(call, decoder_, sequencer_.get_executed_count());
+}
+
 void Session::record_backlog(std::string_view input, TimePoint now) {
   DecoderState decoder = decoder_;
   RequestBatch& batch = context_->batch;
   size_t get_count = 0;
-  for (size_t request_count = 0; request_count < kMaxBacklogRequests; request_count += kGroupSize) {
+  for (size_t request_count = 0; request_count < kMaxBacklogRequests; request_count += kRequestGroupSize) {
     batch.clear();
-    input.remove_prefix(decode_requests(decoder, input, batch, kGroupSize));
+    input.remove_prefix(decode_requests(decoder, input, batch, kRequestGroupSize));
     get_count += std::ranges::count(batch.get_operations(), Opcode::kGet, &Operation::opcode);
-    if (batch.size() < kGroupSize) break;
+    if (batch.size() < kRequestGroupSize) break;
   }
   backlog_monitor_.record_backlog(get_queue_state(now), get_count);
 }
@@ -103,11 +117,7 @@ bool Session::has_revoked_credential() const {
   const AccessPolicy& policy = *context_->policy;
   if (!policy.requires_authentication()) return false;
   if (credential_) return !policy.accepts_credential(*credential_);
-  return !decoder_.requires_authentication && (has_partial_value() || decoder_.key_list.remaining_bytes > 0);
-}
-
-CacheAccess Session::access_cache(const Call& call) {
-  return {*context_->tenant.cache, context_->worker_index, access_state_, call.now, call.unix_now};
+  return !decoder_.requires_authentication && (has_partial_value() || decoder_.key_list.is_active());
 }
 
 // The command of a partial value is decoded repeatedly, and a reload must not change it.
@@ -134,7 +144,7 @@ size_t Session::count_missing_bytes(std::string_view input) const {
   configure_decoder(decoder);
   RequestBatch& batch = context_->batch;
   batch.clear();
-  decode_requests(decoder, input, batch, kGroupSize);
+  decode_requests(decoder, input, batch, kRequestGroupSize);
   batch.clear();
   return decoder.missing_bytes;
 }
@@ -142,7 +152,7 @@ size_t Session::count_missing_bytes(std::string_view input) const {
 void Session::process_group(Call& call) {
   configure_decoder(decoder_);
   // Authentication changes how the next request is decoded.
-  const size_t group_size = decoder_.requires_authentication || has_partial_value() ? 1 : kGroupSize;
+  const size_t group_size = decoder_.requires_authentication || has_partial_value() ? 1 : kRequestGroupSize;
   const DecoderState initial_decoder = decoder_;
   ByteBuffer& input = call.input;
   RequestBatch& batch = context_->batch;
@@ -151,7 +161,7 @@ void Session::process_group(Call& call) {
   const std::span<Operation> operations = batch.get_operations();
   const std::span<const Request> requests = batch.get_requests();
   if (initial_decoder.streamed_bytes > 0 && !operations.empty()) {
-    attach_partial_value(operations.front());
+    upload_.attach_value(batch, operations.front());
     call.progress.streamed_value_bytes = initial_decoder.streamed_bytes;
   }
 
@@ -171,9 +181,8 @@ void Session::process_group(Call& call) {
   }
   sequencer_.record_requests(index, call.now);
   call.progress.request_count += index;
-  call.progress.unexecuted_count = operations.size() - index;
   call.progress.work_bytes += index * kRequestWorkBytes;
-  if (initial_decoder.streamed_bytes > 0 && index > 0) partial_value_ = {};
+  if (initial_decoder.streamed_bytes > 0 && index > 0) upload_.reset();
 
   if (failed_authentication_count_ >= kMaxFailedAuthentications) [[unlikely]] {
     state = State::kClosed;
@@ -189,9 +198,11 @@ void Session::process_group(Call& call) {
   if (download_ || state != State::kYielded) return;
   if (decoder_.is_closed) {
     state = State::kClosed;
-  } else if (should_stream_value(call.limits)) {
-    if (operations.empty() && decoded_bytes == 0)
-      continue_partial_value(call);  // Otherwise in the next group.
+  } else if (ValueUpload::is_needed(call, decoder_)) {
+    if (!operations.empty() || decoded_bytes > 0) return;  // The next group starts with it.
+    upload_.receive_bytes(call, decoder_, access_state_);
+    sequencer_.restart_scan();
+    remote_reads_.restart_scan();
   } else if (index < group_size || input.empty()) {
     state = State::kNeedsInput;
   }
@@ -201,14 +212,14 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   const std::span<Operation> operations = context_->batch.get_operations();
   const std::span<const Request> requests = context_->batch.get_requests();
   if (operations.empty() && !download_) return 0;
-  CacheAccess access = access_cache(call);
+  CacheAccess access = call.access_cache(access_state_);
   access.prepare_operations(operations);
   State& state = call.progress.state;
   // A read-only client fills no key, so nobody may wait for it.
   const bool has_miss_wait =
       context_->policy->get_config().miss_wait > Duration::zero() && decoder_.permissions.may_write;
   size_t index = 0;
-  while ((!download_ || queue_download(call, access)) && index < operations.size() && call.has_budget()) {
+  while ((!download_ || finish_download(call, access)) && index < operations.size() && call.has_budget()) {
     download_.reset();
     if (operations[index].opcode == Opcode::kGet && has_miss_wait) {
       if (waits_for_fill(call, access, requests[index], operations[index])) {
@@ -217,7 +228,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       }
     } else if (operations[index].opcode == Opcode::kGet) {
       index = execute_plain_gets(call, access, index);
-      if (index == operations.size() || !call.has_budget()) break;
+      if (index == operations.size() || !call.has_budget() || state == State::kAwaitsMemory) break;
     }
     const Operation& operation = operations[index];
     if (requests[index].is_control() && requests[index].type != RequestType::kFlush) [[unlikely]]
@@ -237,6 +248,10 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       if (access_state_.awaits_copy_lock()) state = State::kAwaitsFill;
       break;
     }
+    if (waits_for_reply_memory(requests[index], operation, result)) [[unlikely]] {
+      state = State::kAwaitsMemory;
+      break;
+    }
     record_result(operation, result.status, has_miss_wait);
     if (result.was_unavailable && access_state_.is_shedding() && !waits_for_unavailable_item(operation))
       context_->get_counters().shed_gets.add(1);
@@ -246,17 +261,21 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     }
     encode_reply(requests[index++], operation, result, call.unix_now, call.output);
     call.check_deadline();
-    if (std::optional<std::string> suffix = call.output.take_suffix()) {
-      download_ = {result.item.chain, result.item.chain_bytes, std::move(*suffix)};
-    }
+    if (result.item.chain != nullptr) download_ = ValueDownload::start_chain(call, result.item);
   }
-  if (!download_) start_compressed_download(call, access);
-  send_referenced_values(call);
-  if (index > 0) awaited_item_bytes_ = 0;
-  if (state == State::kAwaitsRemote && download_) {
-    start_value_read(call, access);
-  } else if (state == State::kAwaitsRemote) {
-    start_remote_reads(call, access, undecoded_input, index);
+  if (!download_) download_ = ValueDownload::start_frame(call, access);
+  ValueDownload::send_referenced_values(call, download_);
+  if (index > 0) remote_reads_.finish_item();
+  if (state != State::kAwaitsRemote) return index;
+  if (download_) {
+    download_->start_round(call, access, remote_reads_);
+  } else if (backlog_monitor_.is_overloaded(call.now) && call.progress.request_count + index > 0) {
+    // Whether a request is shed depends on its own arrival time, which only the first of a call has.
+    state = State::kYielded;
+    call.exhaust_budget();
+  } else {
+    remote_reads_.start_round(call, access, index, sequencer_.get_executed_count() + index, decoder_,
+                              undecoded_input);
   }
   return index;
 }
@@ -287,7 +306,7 @@ OperationResult Session::execute_request(Call& call, CacheAccess& access, size_t
   if (operation.expiry == 0) deletes.record_flush(call.now);
   access.flush_items(operation.expiry);
   call.flush_delay = operation.expiry;
-  call.progress.work_bytes += call.limits.work_bytes;  // Its cost grows with the tenant's pages.
+  call.exhaust_budget();  // Its cost grows with the tenant's pages.
   return {.status = Status::kOk};
 }
 
@@ -299,7 +318,10 @@ OperationResult Session::resolve_write(CacheAccess& access, size_t index, WriteD
     return result;
   }
   access_state_.finish_operation();
-  if (decision == WriteDecision::kSkip) return {.status = Status::kOk};
+  if (decision == WriteDecision::kSkip) {
+    context_->get_counters().superseded_sets.add(1);
+    return {.status = Status::kOk};
+  }
   context_->get_counters().abandoned_writes.add(1);
   // An add that is refused cannot replace a newer value, and so leaves the key as it is.
   if (operation.opcode != Opcode::kAdd) {
@@ -365,6 +387,11 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
     count = access.execute_plain_gets(
         operations, results,
         std::min(call.get_remaining_bytes(), call.limits.output_bytes - call.output.size()));
+    if (count > 0 && waits_for_reply_memory(batch.get_requests()[index + count - 1], operations[count - 1],
+                                            results[count - 1])) [[unlikely]] {
+      call.progress.state = State::kAwaitsMemory;
+      --count;
+    }
     encode_replies(
         {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)},
         call.unix_now, call.output);
@@ -374,44 +401,19 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
   return index;
 }
 
-// Decodes beyond the group, so that one round trip covers a whole multi-get or pipeline.
-void Session::start_remote_reads(Call& call, CacheAccess& access, std::string_view undecoded_input,
-                                 size_t first_index) {
-  // Whether a request is shed depends on its own arrival time, which only the first of a call has.
-  if (backlog_monitor_.is_overloaded(call.now) && call.progress.request_count + first_index > 0) {
-    call.progress.state = State::kYielded;
-    call.progress.work_bytes += call.get_remaining_bytes();
-    return;
-  }
-  RequestBatch& batch = context_->batch;
-  size_t prepared_count = batch.size();
-  size_t byte_count = batch.get_operations()[first_index].read_size_bound;
-  size_t end_index = first_index + 1;
-  for (; end_index < RequestBatch::kCapacity; ++end_index) {
-    if (end_index == prepared_count) {
-      const size_t max_batch_size = std::min(prepared_count + kGroupSize, RequestBatch::kCapacity);
-      undecoded_input.remove_prefix(decode_requests(decoder_, undecoded_input, batch, max_batch_size));
-      if (batch.size() == prepared_count) break;
-      access.prepare_operations(batch.get_operations().subspan(std::exchange(prepared_count, batch.size())));
-    }
-    const size_t size_bound = batch.get_operations()[end_index].get_remote_size_bound();
-    if (byte_count + size_bound > get_round_bytes(call)) break;
-    byte_count += size_bound;
-  }
-  if (!reserve_remote_round(call, byte_count)) return;
-  awaited_item_bytes_ = batch.get_operations()[first_index].read_size_bound;
-  access.start_remote_reads(batch.get_operations().subspan(first_index, end_index - first_index), byte_count,
-                            context_->page_reader, on_remote_complete_);
-  call.progress.work_bytes += get_remote_bytes();
+// A get that has won the right to recache, or that reports an earlier access, would have another reply.
+bool Session::waits_for_reply_memory(const Request& request, const Operation& operation,
+                                     const OperationResult& result) {
+  return result.item.value.size() > kSmallBufferBytes && operation.opcode == Opcode::kGet &&
+         !result.has_won_recache && !request.returns_flags &&
+         !channel_.reserve_reply_bytes(result.item.value.size());
 }
 
-bool Session::reserve_remote_round(Call& call, size_t byte_count) {
-  const bool is_reserved = channel_.reserve_remote_bytes(byte_count, awaited_item_bytes_ > 0);
-  deferred_round_bytes_ = is_reserved ? SIZE_MAX : byte_count;
-  if (is_reserved) return true;
-  drop_remote_items();
-  call.progress.state = State::kDeferred;
-  return false;
+bool Session::finish_download(Call& call, CacheAccess& access) {
+  if (!download_->queue_bytes(call, access)) return false;
+  if (!download_->needs_own_send()) return true;
+  ValueDownload::send_referenced_values(call, download_);
+  return !download_;
 }
 
 bool Session::execute_control_request(Call& call, const Request& request, const Operation& operation) {
@@ -433,7 +435,7 @@ bool Session::authenticate_client(Call& call, const Request& request, const Oper
       is_known_user ? context_->tenant.authentication_throttle.admit_attempt(
                           {channel_.get_peer_address(), credentials.key, digest, is_accepted}, call.now)
                     : call.now;
-  const auto previous_wait = std::exchange(call.previous_authentication_wait, std::nullopt);
+  const auto previous_wait = std::exchange(authentication_wait_, std::nullopt);
   if (retry_time > call.now) {
     const TimePoint start_time = previous_wait ? previous_wait->start_time : call.now;
     authentication_wait_ = {start_time, retry_time};

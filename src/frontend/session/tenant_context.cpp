@@ -9,14 +9,6 @@ TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worke
                              uint32_t bytes_per_page)
     : cache(std::move(tenant_cache)), page_bytes(bytes_per_page), worker_counters(worker_count) {}
 
-uint64_t TenantContext::get_buffered_bytes() const {
-  uint64_t total_bytes = pending_writes.get_byte_count() + tls_state_bytes.load(std::memory_order_relaxed);
-  for (const WorkerCounters& counters : worker_counters) {
-    total_bytes += counters.buffered_bytes.get_value();
-  }
-  return total_bytes;
-}
-
 uint64_t TenantContext::count_open_connections() const {
   uint64_t connection_count = 0;
   for (const WorkerCounters& counters : worker_counters)
@@ -65,14 +57,24 @@ LatencyByTier TenantContext::get_latency() const {
   return total;
 }
 
+// A client cannot tell a superseded set from one that was stored and then replaced.
+TenantCounters TenantContext::get_total_counters() const {
+  TenantCounters total{cache->get_counters(), get_connection_counters()};
+  for (const WorkerCounters& counters : worker_counters) {
+    for (const Counter counter : {Counter::kSetCommands, Counter::kStoredItems})
+      total.cache.values[static_cast<size_t>(counter)] += counters.superseded_sets.get_value();
+  }
+  return total;
+}
+
 void TenantContext::reset_client_counters() {
   const std::scoped_lock lock(baseline_mutex_);
-  baseline_ = {cache->get_counters(), get_connection_counters()};
+  baseline_ = get_total_counters();
 }
 
 TenantCounters TenantContext::get_client_counters() const {
   const std::scoped_lock lock(baseline_mutex_);
-  TenantCounters counters{cache->get_counters(), get_connection_counters()};
+  TenantCounters counters = get_total_counters();
   for (size_t index = 0; index < counters.cache.values.size(); ++index) {
     counters.cache.values[index] -= baseline_.cache.values[index];
   }

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -16,7 +17,7 @@
 #include "frontend/access/authentication_throttle.h"
 #include "frontend/ordering/pending_writes.h"
 #include "frontend/ordering/recent_deletes.h"
-#include "frontend/scheduling/large_read_budget.h"
+#include "frontend/scheduling/buffer_budget.h"
 #include "frontend/scheduling/pending_fills.h"
 #include "frontend/scheduling/request_timer.h"
 #include "frontend/session/connection_list.h"
@@ -26,15 +27,14 @@ namespace memtide {
 
 // One worker's share of a tenant's counters.
 struct alignas(kCacheLineBytes) WorkerCounters {
-  std::atomic<uint32_t> open_connections{0};     // An accept increments it and the worker decrements it.
-  std::atomic<bool> has_line_waiters{false};     // At the worker's last check for inactive connections.
-  SingleWriterCounter<uint64_t> buffered_bytes;  // Decreases by unsigned wraparound.
+  std::atomic<uint32_t> open_connections{0};  // An accept increments it and the worker decrements it.
   SingleWriterCounter<uint64_t> evicted_connections;
   SingleWriterCounter<uint64_t> idle_connections;
   SingleWriterCounter<uint64_t> moved_connections;
   SingleWriterCounter<uint64_t> miss_waits;
   SingleWriterCounter<uint64_t> shed_gets;
   SingleWriterCounter<uint64_t> abandoned_writes;
+  SingleWriterCounter<uint64_t> superseded_sets;
   SingleWriterCounter<uint64_t> yields;
   SingleWriterCounter<uint64_t> oversized_stores;
   SingleWriterCounter<uint64_t> authentication_commands;
@@ -58,7 +58,9 @@ class TenantContext {
   TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count, uint32_t bytes_per_page);
 
   // What `max_buffered` bounds.
-  uint64_t get_buffered_bytes() const;
+  uint64_t get_buffered_bytes() const {
+    return buffers.get_used_bytes() + pending_writes.get_byte_count() + tls_state_bytes;
+  }
   uint64_t count_open_connections() const;
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const;
@@ -70,9 +72,11 @@ class TenantContext {
   const std::shared_ptr<Cache> cache;
   const uint32_t page_bytes;
   const TimePoint start_time = Clock::now();
+  // Runs a step that is too long for a worker.
+  std::function<void(std::function<void()>)> post_task = [](const std::function<void()>& task) { task(); };
   std::vector<WorkerCounters> worker_counters;
   PendingFills pending_fills;
-  LargeReadBudget large_reads;
+  BufferBudget buffers;
   HotKeySampler hot_keys;
   AuthenticationThrottle authentication_throttle;
   ConnectionList connections;
@@ -88,6 +92,8 @@ class TenantContext {
   std::atomic<uint64_t> tls_state_bytes{0};  // Part of get_buffered_bytes().
 
  private:
+  TenantCounters get_total_counters() const;
+
   mutable std::mutex baseline_mutex_;
   TenantCounters baseline_;
 };

@@ -44,9 +44,7 @@ void WriteSequencer::record_requests(size_t request_count, TimePoint now) {
 void WriteSequencer::finish_call(size_t consumed_bytes, bool is_idle) {
   client_.remove_writes(executed_count_);
   is_idle_ = is_idle && executed_count_ > 0;
-  if (scan_ == nullptr) return;
-  if (scan_->request_index <= executed_count_ || scan_->offset < consumed_bytes) return restart_scan();
-  scan_->offset -= consumed_bytes;
+  scan_.record_execution(consumed_bytes, executed_count_);
 }
 
 bool WriteSequencer::register_writes(std::string_view input, const DecoderState& decoder, RequestBatch& batch,
@@ -59,8 +57,7 @@ bool WriteSequencer::register_writes(std::string_view input, const DecoderState&
     client_.add_writes({}, registration);
     return false;
   }
-  if (scan_ == nullptr) scan_ = std::make_unique<Scan>(Scan{decoder, 0, executed_count_});
-  Scan& scan = *scan_;
+  InputScan::Position& scan = scan_.get_position(decoder, executed_count_);
   std::vector<PendingWrites::Write> writes;
   const auto add_request = [&](const Request& request, const Operation& operation, bool is_complete) {
     if (!request.is_quiet) reply_end_ = scan.request_index + 1;

@@ -13,11 +13,11 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <string_view>
 #include <utility>
 
 #include "cache/cache_access.h"
+#include "frontend/session/input_scan.h"
 #include "frontend/session/tenant_context.h"
 #include "protocol/codec.h"
 
@@ -52,7 +52,8 @@ class WriteSequencer {
   // no part of a request remains.
   void finish_call(size_t consumed_bytes, bool is_idle);
   // Call when bytes have left the middle of the input.
-  void restart_scan() { scan_.reset(); }
+  void restart_scan() { scan_.restart(); }
+  uint64_t get_executed_count() const { return executed_count_; }
 
   // Registers the next few writes of `input`, at whose start `decoder` is, unless they exceed the
   // connection's share of `max_table_bytes`. Overwrites `batch`. Returns true if a further call may find
@@ -80,18 +81,11 @@ class WriteSequencer {
   void end_wait() { client_.end_wait(); }
 
  private:
-  // How far register_writes has decoded the input.
-  struct Scan {
-    DecoderState decoder;
-    size_t offset = 0;
-    uint64_t request_index = 0;
-  };
-
   WriteDecision admit_among_writes(const Operation& operation, size_t offset);
 
   TenantContext& tenant_;
   PendingWrites::Client client_;
-  std::unique_ptr<Scan> scan_;
+  InputScan scan_;
   uint64_t executed_count_ = 0;
   uint64_t registered_end_ = 0;  // The request index after that of the last registered write.
   uint64_t reply_end_ = 0;       // Likewise, of the last scanned request that asks for a reply.

@@ -8,7 +8,6 @@
 #include <functional>
 #include <memory>
 #include <span>
-#include <string_view>
 #include <utility>
 
 #include "frontend/access/access_policy.h"
@@ -30,8 +29,6 @@ class Stream {
   ClientSocket& get_socket() const { return *socket_; }
 
   virtual Receipt read_bytes(std::span<char> destination) { return socket_->receive_bytes(destination); }
-  // Copies unread bytes to `buffer` and returns them. They stay in the stream.
-  virtual std::string_view peek_bytes(std::span<char> buffer) { return socket_->peek_bytes(buffer); }
   // Returns how many bytes read_bytes can return at once. It may stop counting at `max_bytes`. Like a read,
   // it can consume the socket's readiness, so the caller must go on until a short read.
   virtual size_t count_readable_bytes(size_t /*max_bytes*/) { return socket_->count_unread_bytes(); }

@@ -155,11 +155,6 @@ Stream::Receipt TlsClientStream::read_bytes(std::span<char> destination) {
   return {.byte_count = has_ended_ ? 0 : -1};
 }
 
-std::string_view TlsClientStream::peek_bytes(std::span<char> buffer) {
-  count_readable_bytes(buffer.size());
-  return plaintext_.get_bytes().substr(0, buffer.size());
-}
-
 size_t TlsClientStream::count_readable_bytes(size_t max_bytes) {
   max_bytes = std::min(max_bytes, kMaxPeekBytes);
   if (plaintext_.size() >= max_bytes) return plaintext_.size();

@@ -38,7 +38,6 @@ class TlsClientStream final : public Stream {
   bool is_resumed() const;
 
   Receipt read_bytes(std::span<char> destination) override;
-  std::string_view peek_bytes(std::span<char> buffer) override;
   size_t count_readable_bytes(size_t max_bytes) override;
   bool has_unsent_bytes() const override { return !unsent_.empty(); }
   size_t get_buffered_bytes() const override;

@@ -159,20 +159,17 @@ bool FakeNetwork::read(Incarnation lender, PageIndex page, uint32_t offset, std:
   return true;
 }
 
-void FakeReader::start_reads(std::span<PageRead> reads, std::function<void()> /*on_complete*/) {
-  reads_ = reads;
-  lenders_.clear();
-  for (const PageRead& read : reads) lenders_.push_back(read.lender->get_incarnation());
+void FakeReader::start_reads(std::span<PageRead> reads, std::function<void()> on_complete) {
+  for (PageRead& read : reads) reads_.emplace_back(&read, read.lender->get_incarnation());
+  if (on_complete) callbacks_.push_back(std::move(on_complete));
 }
 
 void FakeReader::deliver_reads() {
-  for (size_t index = 0; index < reads_.size(); ++index) {
-    PageRead& read = reads_[index];
-    read_bytes_ += read.length;
-    read.has_succeeded =
-        network_.read(lenders_[index], read.page, read.offset, {read.destination, read.length});
+  for (const auto& [read, lender] : std::exchange(reads_, {})) {
+    read_bytes_ += read->length;
+    read->has_succeeded = network_.read(lender, read->page, read->offset, {read->destination, read->length});
   }
-  reads_ = {};
+  for (const std::function<void()>& callback : std::exchange(callbacks_, {})) callback();
 }
 
 }  // namespace memtide

@@ -111,7 +111,7 @@ class FakeNetwork final : public PageTransfer {
   std::atomic<uint64_t> transferred_bytes_ = 0;
 };
 
-// Holds one batch of item reads until the test delivers it. Not thread-safe.
+// Holds item reads until the test delivers them. Not thread-safe.
 class FakeReader final : public PageReader {
  public:
   explicit FakeReader(FakeNetwork& network) : network_(network) {}
@@ -122,8 +122,8 @@ class FakeReader final : public PageReader {
 
  private:
   FakeNetwork& network_;
-  std::span<PageRead> reads_;
-  std::vector<Incarnation> lenders_;
+  std::vector<std::pair<PageRead*, Incarnation>> reads_;
+  std::vector<std::function<void()>> callbacks_;
   uint64_t read_bytes_ = 0;
 };
 

@@ -42,7 +42,6 @@ class ConnectionModel final : private ClientChannel {
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   size_t count_readable_bytes(size_t max_bytes) override { return std::min(socket_.size(), max_bytes); }
   size_t receive_bytes(std::span<char> destination) override;
-  bool reserve_remote_bytes(size_t /*byte_count*/, bool /*repeats_request*/) override { return true; }
   bool has_peer_closed() const override { return false; }
   IpAddress get_peer_address() const override { return {}; }
 

@@ -66,7 +66,7 @@ void RemoteReader::start_remote_reads(std::span<const Operation> operations, siz
       }
     }
   }
-  reader.start_reads(context_.remote_items.allocate_destinations(), std::move(on_complete));
+  context_.remote_items.start_reads(reader, std::move(on_complete));
 }
 
 // Only a partial value that is copied is read.
@@ -88,7 +88,7 @@ void RemoteReader::start_value_read(Chain& chain, uint32_t offset, size_t max_by
     const std::scoped_lock guard(store_.get_index().get_lock(chain.hash));
     add_chunk_reads(chain, offset, max_bytes, /*is_required=*/true);
   }
-  reader.start_reads(context_.remote_items.allocate_destinations(), std::move(on_complete));
+  context_.remote_items.start_reads(reader, std::move(on_complete));
 }
 
 bool RemoteReader::can_read(const Segment* segment, bool is_required) const {
