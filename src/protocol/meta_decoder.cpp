@@ -149,7 +149,7 @@ class MetaParser : public RequestBatch::Slot {
     if (request.type == RequestType::kMetaGet && seen_flags['T'] &&
         std::ranges::none_of(std::string_view("vcfslNR"),
                              [&](uint8_t letter) { return seen_flags[letter]; })) {
-      options->record_use = RecordUse::kFieldsIfReadable;
+      options->record_use = RecordUse::kMarks;
     }
     return {};
   }

@@ -148,6 +148,16 @@ TEST_F(LenderOutageTest, CommandsThatNeedNoRecordAreExactAndReadNothing) {
   EXPECT_EQ(client_.get_round_trip_count(), 0);
 }
 
+TEST_F(LenderOutageTest, MetaTouchOfAStaleItemMissesAndLosesNoMark) {
+  end_outage();
+  client_.send_request("md k I\r\n");
+  demote_all_items(harness_);
+  start_outage();
+  EXPECT_EQ(client_.send_request("mg k T70\r\n"), "EN\r\n");
+  end_outage();
+  EXPECT_EQ(client_.send_request("mg k t\r\nmg k T80\r\n"), "HD t70 X W\r\nHD Z X\r\n");
+}
+
 TEST_F(LenderOutageTest, RemovalOfAValueNeedsNoRecord) {
   EXPECT_EQ(client_.send_request("md k x\r\nmg k s\r\n"), "HD\r\nHD s0\r\n");
 }

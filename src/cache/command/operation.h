@@ -49,8 +49,8 @@ enum class Opcode : uint8_t {
 // What a kTouch needs of a remote item besides its expiry, which is at home.
 enum class RecordUse : uint8_t {
   kValue,
-  kFieldsIfReadable,  // The reply has no value, and can do without the flags, the CAS token and the stale
-                      // mark.
+  kFieldsIfReadable,  // The flags and the CAS token, which are 0 otherwise.
+  kMarks,             // `is_stale` and `has_recache_winner`, which most segments have no record with.
   kNone,
 };
 

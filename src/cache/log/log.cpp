@@ -180,7 +180,7 @@ void Log::initialize_segment(Segment& segment, SegmentKind kind, EvictionEpoch d
   segment.write_offset = 0;
   segment.expiry_scan_time = kNeverExpires;
   segment.seal_grace_period = 0;
-  segment.has_chunk = segment.has_unreadable_record = false;
+  segment.has_chunk = segment.has_marked_record = segment.has_unreadable_record = false;
   segment.dead_bytes = segment.entry_count = 0;
 }
 

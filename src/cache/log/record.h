@@ -85,6 +85,13 @@ class Record {
     return load_field(get_expiry_offset());
   }
 
+  // True if the item is stale or has a recache winner.
+  bool has_mark() const {
+    if ((header_ & kHasExtension) == 0) return false;
+    Item item;
+    decode_item(item);
+    return item.is_stale || item.has_recache_winner;
+  }
   bool is_compressed() const { return (header_ & kIsCompressed) != 0; }
   std::string_view get_value() const { return {data_ + get_size() - get_value_bytes(), get_value_bytes()}; }
 

@@ -122,6 +122,7 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<DictionaryMask> dictionary_mask{0};  // Of the values that have been stored in it.
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
   std::atomic<bool> has_chunk{false};
+  std::atomic<bool> has_marked_record{false};      // Set with the directory. See Record::has_mark.
   std::atomic<bool> has_unreadable_record{false};  // A read has found one damaged or fenced.
   std::atomic<uint64_t> seal_grace_period{0};      // 0 while the segment is open.
 

@@ -42,6 +42,7 @@ uint32_t RemoteOutput::append_record(const RecordSealer& sealer, Record record,
   records_.push_back({record.is_chunk() ? KeyDigest::make_for_chunk(record) : source.digest, offset,
                       stored_bytes, source.expiry});
   if (record.is_chunk()) segment_.has_chunk = true;
+  if (record.has_mark()) segment_.has_marked_record = true;
   if (source.expiry != 0) segment_.schedule_expiry_scan(source.expiry);
   return offset;
 }
@@ -328,6 +329,7 @@ bool RemoteTier::try_build_directory(Segment& segment, std::span<const char> byt
   for (uint32_t offset = 0; offset < bytes.size(); offset += records.back().stored_bytes) {
     const Record record(bytes.data() + offset);
     const std::string_view key = record.get_key();
+    if (record.has_mark()) segment.has_marked_record = true;
     records.push_back({record.is_chunk()
                            ? KeyDigest::make_for_chunk(record)
                            : KeyDigest::make_for_key(key, hash_bytes(key, hash_seed_), hash_seed_),

@@ -17,11 +17,12 @@
 #include <mutex>
 #include <span>
 
+#include "base/types.h"
 #include "market/curve/key_event.h"
 
 namespace memtide {
 
-class PromotionBudget {
+class alignas(kCacheLineBytes) PromotionBudget {
  public:
   struct Conditions {
     uint64_t local_bytes = 0;  // Of the local slots that can hold items.
@@ -47,9 +48,9 @@ class PromotionBudget {
   bool remove_item(uint64_t hash);
 
   std::atomic<uint32_t> threshold_{0};  // Of the sample bits. 0 while the simulation does not run.
-  std::atomic<int64_t> budget_bytes_{0};
+  alignas(kCacheLineBytes) std::atomic<int64_t> budget_bytes_{0};
 
-  std::mutex mutex_;
+  alignas(kCacheLineBytes) std::mutex mutex_;
   std::list<SampledItem> items_;  // The most recently used is first.
   absl::flat_hash_map<uint64_t, std::list<SampledItem>::iterator> positions_;
   uint64_t sampled_bytes_ = 0;

@@ -20,10 +20,11 @@ constexpr size_t kMaxChainRoundBytes = kMiB;
 // A copy that waits for space can lose what it has read ahead.
 constexpr size_t kMaxCopyRoundBytes = 512 * kKiB;
 
-// The directory alone would refuse the add that refills an unreadable item, for as long as it lists that.
 bool reads_record(const Operation& operation, const Segment& segment) {
-  return reads_remote_record(operation) ||
-         (operation.opcode == Opcode::kAdd && segment.has_unreadable_record);
+  // The directory alone would refuse the add that refills an unreadable item, for as long as it lists that.
+  if (operation.opcode == Opcode::kAdd) return segment.has_unreadable_record;
+  if (get_record_use(operation) == RecordUse::kMarks) return segment.has_marked_record;
+  return reads_remote_record(operation);
 }
 
 }  // namespace
@@ -137,7 +138,7 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
     examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
     if (lookup.state == Lookup::State::kUnreadable) segment.has_unreadable_record = true;
     const bool needs_record =
-        reads_remote_record(operation) && get_record_use(operation) == RecordUse::kValue;
+        operation.opcode != Opcode::kAdd && get_record_use(operation) != RecordUse::kFieldsIfReadable;
     if (lookup.state != Lookup::State::kUnavailable || needs_record) return;
     lookup.state = Lookup::State::kFound;
   } else if (!log.get_remote_location(segment).lender->holds_pages(context_.now)) {
