@@ -39,10 +39,8 @@ CacheAccess::~CacheAccess() {
 
 OperationResult CacheAccess::execute_operation(const Operation& operation) {
   OperationResult result;
-  if (operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kReplace) {
-    command_executor_.execute_store(operation, result);
-  } else if (operation.opcode != Opcode::kGet ||
-             plain_get_executor_.execute_gets({&operation, 1}, {&result, 1}, SIZE_MAX) == 0) {
+  if (operation.opcode != Opcode::kGet ||
+      plain_get_executor_.execute_gets({&operation, 1}, {&result, 1}, SIZE_MAX) == 0) {
     command_executor_.execute_command(operation, result);
   }
   WriteState& write_state = context_.write_state;

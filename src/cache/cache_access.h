@@ -109,7 +109,7 @@ class CacheAccess {
   AccessRecorder recorder_{context_};
   PartialValueWriter partial_value_writer_{context_};
   ValueCopier copier_{context_, chain_reader_, partial_value_writer_};
-  ItemWriter writer_{context_, finder_, copier_, converter_};
+  ItemWriter writer_{context_, finder_, copier_};
   PlainGetExecutor plain_get_executor_{context_, finder_, recorder_, converter_};
   CommandExecutor command_executor_{context_, finder_, writer_, copier_, converter_, recorder_};
 };

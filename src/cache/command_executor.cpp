@@ -1,7 +1,5 @@
 #include "cache/command_executor.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <mutex>
 
 #include "cache/command/unavailable_item.h"
@@ -9,27 +7,11 @@
 namespace memtide {
 namespace {
 
-// Such a command stores its result uncompressed, so a value that grows by appends is not compressed each
-// time.
 bool modifies_value(const Operation& operation) {
   return operation.opcode >= Opcode::kAppend && operation.opcode <= Opcode::kDecrement;
 }
 
 }  // namespace
-
-// Compresses before any lock is taken. An operation that has to wait compresses again, since its dictionary
-// can be freed meanwhile.
-void CommandExecutor::execute_store(const Operation& operation, OperationResult& result) {
-  const std::optional<std::string_view> stored = converter_.compress_operand(operation);
-  if (!stored) return execute_command(operation, result);
-  const absl::Cleanup release_frame = [] { release_encoded_frame(); };
-  OperationOptions options = operation.options != nullptr ? *operation.options : OperationOptions{};
-  options.streamed_value = {.bytes = *stored, .is_compressed = true};
-  Operation compressed = operation;
-  compressed.options = &options;
-  execute_command(compressed, result);
-  if (result.item.is_compressed) result.item.set_value(operation.get_value());
-}
 
 inline void CommandExecutor::decide_command(const Operation& operation, const Lookup& lookup,
                                             Decision& decision) {
@@ -120,7 +102,7 @@ void CommandExecutor::finish_command(const Operation& operation, const Lookup& l
   }
   if (result.has_won_recache) result.item.has_recache_winner = false;
   // Last, since the events and a promotion concern the stored bytes.
-  if (result.item.is_compressed && !operation.get_value().is_compressed && result.status == Status::kOk &&
+  if (result.item.is_compressed && result.status == Status::kOk &&
       !converter_.decompress_item(lookup.chain_copy, result.item)) {
     result.status = Status::kNotFound;
   }

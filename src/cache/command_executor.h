@@ -20,8 +20,6 @@ class CommandExecutor {
         recorder_(recorder) {}
 
   void execute_command(const Operation& operation, OperationResult& result);
-  // The same for a storage command whose value may be worth compressing.
-  void execute_store(const Operation& operation, OperationResult& result);
 
  private:
   void decide_command(const Operation& operation, const Lookup& lookup, Decision& decision);

@@ -31,8 +31,11 @@ class SlowClient {
   void upload_bytes(std::string_view bytes, uint32_t total_bytes) {
     if (!upload_) upload_.emplace(total_bytes);
     for (; !bytes.empty(); harness_.finish_maintenance()) {
-      CacheAccess access = start_access();
-      bytes.remove_prefix(access.append_value(*upload_, prepare(access, upload_opcode_), bytes).value());
+      {
+        CacheAccess access = start_access();
+        bytes.remove_prefix(access.append_value(*upload_, prepare(access, upload_opcode_), bytes).value());
+      }
+      if (!bytes.empty()) harness_.serve_blocked_client();
     }
   }
 

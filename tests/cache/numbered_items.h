@@ -31,6 +31,20 @@ inline void store_range(TestClient& client, uint32_t first, uint32_t count, size
   }
 }
 
+// Fills the local pages until the values that are stored so far have been compressed, and deletes the filler.
+inline void compress_stored_values(CacheHarness& harness, uint32_t page_bytes) {
+  TestClient client(harness);
+  const uint64_t local_bytes = uint64_t{harness.get_usage().local_pages} * page_bytes;
+  const auto make_filler_key = [](uint32_t index) { return fmt::format("plain:{}", index); };
+  uint32_t count = 0;
+  for (; harness.get_usage().live_bytes < local_bytes * 3 / 4; ++count)
+    client.set(make_filler_key(count), make_value(count, 900));
+  while (count > 0) client.execute_operation({.opcode = Opcode::kDelete, .key = make_filler_key(--count)});
+  harness.advance_time(std::chrono::seconds(1));
+  harness.finish_maintenance();
+  ASSERT_GT(harness.get_usage().compression_saved_bytes, 0);
+}
+
 inline uint32_t count_hits(TestClient& client, uint32_t first, uint32_t count, size_t value_bytes) {
   uint32_t hit_count = 0;
   for (uint32_t index = first; index < first + count; ++index) {

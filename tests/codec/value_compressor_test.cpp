@@ -4,7 +4,9 @@
 
 #include <semaphore>
 
-#include "cache/codec/cpu_budget.h"
+#include "base/hash.h"
+#include "cache/codec/compression_backoff.h"
+#include "cache/codec/decoded_value_cache.h"
 #include "cache/codec/dictionary_manager.h"
 #include "tests/codec/sample_values.h"
 
@@ -29,6 +31,15 @@ class CompressionTest : public testing::Test {
       samples.add_sample(index, make_value(schema, index));
   }
 
+  // Returns the stored size.
+  size_t write_value(std::string_view value) {
+    const size_t stored_bytes = compressor_.compress_value(value).value_or(value).size();
+    WriteTotalsBySize totals{};
+    totals[get_size_class(value.size())] = {value.size(), stored_bytes};
+    compressor_.add_write_totals(totals);
+    return stored_bytes;
+  }
+
   // Returns the compression ratio.
   double write_values(uint64_t schema, uint64_t byte_count) {
     uint64_t plain_bytes = 0;
@@ -36,7 +47,7 @@ class CompressionTest : public testing::Test {
     while (plain_bytes < byte_count) {
       const std::string value = make_value(schema, row_count_++);
       plain_bytes += value.size();
-      stored_bytes += compressor_.compress_value(0, value).value_or(value).size();
+      stored_bytes += write_value(value);
       manager_.update_training(kCapacityBytes);
       if (manager_.get_sample_set() == nullptr) continue;
       add_samples(manager_, schema);
@@ -52,7 +63,7 @@ class CompressionTest : public testing::Test {
     return compressor_.decompress_value(frame, value.data()) ? value : "undecodable";
   }
 
-  ValueCompressor compressor_{1, /*uses_cpu_budget=*/false};
+  ValueCompressor compressor_;
   DictionaryTable& dictionaries_ = compressor_.get_dictionaries();
   DictionaryManager manager_{compressor_, {.size_bytes = kCapacityBytes / 2, .trains_inline = true}};
   uint64_t row_count_ = 0;
@@ -63,7 +74,7 @@ TEST_F(CompressionTest, LearnsADictionaryAndFollowsAChangeOfTheValues) {
   EXPECT_LT(write_values(1, 100 * kKiB), 2);
   write_values(1, 7 * kMiB);
   EXPECT_GT(write_values(1, 100 * kKiB), 5);
-  const std::string old_stored(compressor_.compress_value(0, make_row(1, 0)).value());
+  const std::string old_stored(compressor_.compress_value(make_row(1, 0)).value());
   EXPECT_LT(write_values(2, 100 * kKiB), 2);
   write_values(2, 2 * kMiB);
   EXPECT_GT(write_values(2, 100 * kKiB), 5);
@@ -81,7 +92,7 @@ TEST_F(CompressionTest, NeverReusesTheIdOfAReferencedDictionary) {
   for (uint64_t schema = 1; schema <= kDictionaryIdCount + 1; ++schema) {
     dictionaries_.start_generation();
     write_values(schema, 300 * kKiB);
-    stored_values.emplace_back(compressor_.compress_value(0, make_row(schema, 0, 100)).value());
+    stored_values.emplace_back(compressor_.compress_value(make_row(schema, 0, 100)).value());
     dictionaries_.release_dictionaries(dictionaries_.get_retired_mask(), UINT16_MAX);
   }
   EXPECT_EQ(dictionaries_.get_dictionary_count(), kDictionaryIdCount - 1);
@@ -92,33 +103,21 @@ TEST_F(CompressionTest, NeverReusesTheIdOfAReferencedDictionary) {
   EXPECT_GT(write_values(1, 100 * kKiB), 5);
 }
 
-TEST_F(CompressionTest, BacksOffOnIncompressibleValuesAndRecovers) {
+TEST_F(CompressionTest, SamplesFewIncompressibleValuesAndRecovers) {
   EXPECT_EQ(write_values(kRandomSchema, 8 * kMiB), 1);
   EXPECT_EQ(dictionaries_.get_dictionary_count(), 0);
   EXPECT_LT(sampled_count_, row_count_ / 8);
-  // Another size class is not affected. In the same one, few values are even tried.
-  EXPECT_TRUE(compressor_.compress_value(0, std::string(4000, 'x')));
-  uint32_t skipped_count = 0;
-  while (skipped_count < 1000 && !compressor_.compress_value(0, std::string(400, 'x'))) ++skipped_count;
-  EXPECT_GT(skipped_count, 0);
-  EXPECT_LE(skipped_count, 500);
+  EXPECT_EQ(compressor_.estimate_stored_bytes(400), 400);
   write_values(1, 3 * kMiB);
   EXPECT_GT(write_values(1, 100 * kKiB), 5);
-}
-
-TEST_F(CompressionTest, CompressesAMinorityAmongIncompressibleValues) {
-  for (uint64_t index = 0; index < 2000; ++index) {
-    const bool is_compressible = index % 10 == 0;
-    const std::string value = is_compressible ? std::string(400, 'x') : make_random_bytes(index, 400);
-    ASSERT_EQ(compressor_.compress_value(0, value).has_value(), is_compressible) << index;
-  }
+  EXPECT_LT(compressor_.estimate_stored_bytes(make_row(1, 0).size()), make_row(1, 0).size() / 2);
 }
 
 TEST_F(CompressionTest, DisablingItKeepsStoredValuesReadable) {
   write_values(1, 300 * kKiB);
-  const std::string stored(compressor_.compress_value(0, make_row(1, 0)).value());
+  const std::string stored(compressor_.compress_value(make_row(1, 0)).value());
   compressor_.set_enabled(false);
-  EXPECT_EQ(write_values(1, kMiB), 1);
+  EXPECT_LT(write_values(1, kMiB), 2);
   EXPECT_EQ(dictionaries_.get_active_id(), 0);
   EXPECT_EQ(decompress_value(stored), make_row(1, 0));
 }
@@ -128,7 +127,7 @@ TEST_F(CompressionTest, ANewGenerationDiscardsSamplesAndTheResultOfATrainingThre
   DictionaryManager manager(compressor_, {.on_training_finished = [&] { finished.release(); }});
   const auto begin_sampling = [&] {
     while (manager.get_sample_set() == nullptr) {
-      compressor_.compress_value(0, make_row(1, row_count_++));
+      write_value(make_row(1, row_count_++));
       manager.update_training(kCapacityBytes);
     }
     add_samples(manager, 1);
@@ -148,20 +147,76 @@ TEST_F(CompressionTest, ANewGenerationDiscardsSamplesAndTheResultOfATrainingThre
   }
 }
 
-TEST(CpuBudgetTest, LimitsCompressionOnlyWhileTheThreadWaitsForACore) {
-  Duration delay{};
-  CpuBudget budget([&] { return delay; });
-  TimePoint now = TimePoint() + std::chrono::hours(1);
-  const auto spend_window = [&](Duration added_delay) {
-    now += CpuBudget::kWindow;
-    delay += added_delay;
-    uint64_t spent_bytes = 0;
-    for (int index = 0; index < 100; ++index) spent_bytes += budget.try_spend(kMiB / 4, now) ? kMiB / 4 : 0;
-    return spent_bytes;
+TEST(CompressionBackoffTest, SkipsARunOfFailuresInItsSizeClassAndRecovers) {
+  CompressionBackoff backoff;
+  uint32_t attempt_count = 0;
+  for (int index = 0; index < 20'000; ++index) {
+    if (!backoff.try_start_attempt(400)) continue;
+    ++attempt_count;
+    backoff.record_attempt(400, /*has_succeeded=*/false);
+  }
+  EXPECT_LT(attempt_count, 300);
+  EXPECT_TRUE(backoff.try_start_attempt(4000));
+  uint32_t skipped_count = 0;
+  while (skipped_count < 1000 && !backoff.try_start_attempt(400)) ++skipped_count;
+  EXPECT_GT(skipped_count, 0);
+  EXPECT_LE(skipped_count, 500);
+  backoff.record_attempt(400, /*has_succeeded=*/true);
+  EXPECT_TRUE(backoff.try_start_attempt(400));
+}
+
+TEST(CompressionBackoffTest, SkipsNothingWhileOneValueInTenCompresses) {
+  CompressionBackoff backoff;
+  for (int index = 0; index < 2000; ++index) {
+    ASSERT_TRUE(backoff.try_start_attempt(400)) << index;
+    backoff.record_attempt(400, /*has_succeeded=*/index % 10 == 0);
+  }
+}
+
+// Returns true if the value was copied from the cache.
+bool expect_value(DecodedValueCache& cache, std::string_view stored, std::string_view expected_value,
+                  const DecodingDictionary* dictionary = nullptr) {
+  const ValueFrame frame = parse_frame(stored).value();
+  std::string value(frame.plain_bytes, '\0');
+  const DecodedValueCache::Outcome outcome = cache.decode_value(frame, dictionary, value.data());
+  EXPECT_TRUE(outcome != DecodedValueCache::Outcome::kMalformed && value == expected_value);
+  return outcome == DecodedValueCache::Outcome::kCopied;
+}
+
+// The values differ only at their start, so those of one size share a fingerprint. They wrap the rings many
+// times.
+TEST(DecodedValueCacheTest, ServesHotValuesAndNeverAnotherOne) {
+  std::vector<std::pair<std::string, std::string>> values;
+  for (uint64_t index = 0; index < 40; ++index) {
+    const size_t byte_count = 100 + (index / 2 * 6000);
+    const std::string value =
+        make_random_bytes(index, 50) + make_random_bytes(99, byte_count) + std::string(byte_count, 'x');
+    values.emplace_back(value, encode_frame(value, 0, nullptr).value());
+  }
+  DecodedValueCache cache;
+  const auto count_copies = [&](uint64_t seed) {
+    uint32_t copy_count = 0;
+    for (uint64_t index = 0; index < 200; ++index) {
+      const auto& [value, stored] = values[hash_integer(index, seed) % values.size()];
+      for (int count = 0; count < 5; ++count) copy_count += expect_value(cache, stored, value) ? 1 : 0;
+    }
+    return copy_count;
   };
-  EXPECT_EQ(spend_window(CpuBudget::kWindow / 3), 25 * kMiB);
-  EXPECT_EQ(spend_window(CpuBudget::kWindow * 3 / 4), CpuBudget::kGuaranteedBytesPerWindow);
-  EXPECT_EQ(spend_window(Duration::zero()), 25 * kMiB);
+  EXPECT_GE(count_copies(0), 600);
+  std::vector<std::jthread> threads(4);
+  for (uint64_t seed = 0; std::jthread & thread : threads) thread = std::jthread(count_copies, ++seed);
+}
+
+TEST(DecodedValueCacheTest, TellsEqualFramesOfTwoDictionariesApart) {
+  const std::string first = make_random_bytes(1, 1000);
+  const std::string second = make_random_bytes(2, 1000);
+  const EncodingDictionary encoder(first, kMiB);
+  const std::string stored(encode_frame(first, 1, &encoder).value());
+  DecodedValueCache cache;
+  for (const std::string& content : {first, second}) {
+    const DecodingDictionary decoder(content);
+    for (int count = 0; count < 3; ++count) expect_value(cache, stored, content, &decoder);
+  }
 }
 
 }  // namespace

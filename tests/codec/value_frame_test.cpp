@@ -5,7 +5,6 @@
 #include <thread>
 #include <vector>
 
-#include "cache/codec/compression_context.h"
 #include "tests/codec/sample_values.h"
 
 namespace memtide {
@@ -30,7 +29,7 @@ TEST(ValueFrameTest, TheWorkspaceSufficesForTheLargestDictionaryAndValue) {
   const std::string content = make_random_bytes(1, 514 * kKiB);
   const EncodingDictionary encoder(content, kGiB);
   const DecodingDictionary decoder(content);
-  for (const size_t length : {CompressionContext::kMaxUnsharedValueBytes, size_t{kMaxDictionaryValueBytes}}) {
+  for (const size_t length : {size_t{8 * kKiB}, size_t{kMaxDictionaryValueBytes}}) {
     const std::string value = content.substr(content.size() - length);
     const std::string stored(encode_frame(value, 1, &encoder).value());
     EXPECT_LT(stored.size(), 1000);
@@ -40,7 +39,7 @@ TEST(ValueFrameTest, TheWorkspaceSufficesForTheLargestDictionaryAndValue) {
   }
 }
 
-TEST(ValueFrameTest, MoreThreadsThanSharedContextsRestoreTheirOwnValues) {
+TEST(ValueFrameTest, ConcurrentThreadsRestoreTheirOwnValues) {
   std::vector<std::jthread> threads(24);
   for (size_t index = 0; index < threads.size(); ++index) {
     threads[index] = std::jthread([index] {
@@ -50,7 +49,6 @@ TEST(ValueFrameTest, MoreThreadsThanSharedContextsRestoreTheirOwnValues) {
         EXPECT_TRUE(decode_frame(parse_frame(encode_frame(value, 0, nullptr).value()).value(), nullptr,
                                  decoded.data()));
         EXPECT_TRUE(decoded == value);
-        release_encoded_frame();
       }
     });
   }

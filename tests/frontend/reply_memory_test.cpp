@@ -1,6 +1,7 @@
 // The memory of replies to slow readers of compressed values.
 #include <fmt/core.h>
 
+#include "tests/cache/numbered_items.h"
 #include "tests/codec/sample_values.h"
 #include "tests/frontend/session_client.h"
 
@@ -16,6 +17,7 @@ class CompressedReplyTest : public testing::TestWithParam<size_t> {
   CompressedReplyTest() {
     value_.resize(kValueBytes, 'x');
     EXPECT_EQ(writer_.send_request(fmt::format("ms k {}\r\n{}\r\n", kValueBytes, value_)), "HD\r\n");
+    compress_stored_values(harness_, kTieredCache.page_bytes);
     reader_.set_limits({.output_bytes = 16 * kKiB});
     reader_.set_max_sent_bytes(kSocketBytes);
   }

@@ -9,6 +9,7 @@ import pytest
 
 from support.fleet import make_tenant
 from support.processes import run_memtide, wait_until
+from support.values import compress_stored_values
 
 
 def make_row(index: int) -> bytes:
@@ -37,7 +38,9 @@ def test_dictionary_is_trained_reported_and_flushed(server):
         return server.get_tenant_status("shop")["compression_ratio"] > 2.5
 
     wait_until(store_rows, "a compression ratio of 2.5")
-    assert client.get("row:0") == make_row(0)
+    old_rows = {f"row:{index}": make_row(index) for index in range(0, next(indexes), 50)}
+    stored_rows = client.get_many(old_rows)
+    assert stored_rows and stored_rows.items() <= old_rows.items()
     assert server.get_metric("tenant_dictionary_bytes", "shop") > 0
     assert server.get_metric("tenant_compression_saved_bytes", "shop") > server.get_metric("tenant_live_bytes", "shop")
     assert client.stats()[b"memtide_compression_saved_bytes"] > 0
@@ -54,7 +57,8 @@ def test_large_values_are_compressed_and_keep_their_size(server, value_bytes):
         connection.sendall(b"ms page %d s\r\n%b\r\nmg page s T100\r\nmn\r\n" % (len(value), value))
         replies = connection.makefile("rb")
         assert [replies.readline() for _ in range(3)] == [b"HD s%d\r\n" % len(value)] * 2 + [b"MN\r\n"]
-    wait_until(lambda: server.get_metric("tenant_live_bytes", "shop") < len(value) / 3, "the upload to be freed")
+    compress_stored_values(server, "shop")
+    wait_until(lambda: server.get_metric("tenant_live_bytes", "shop") < len(value) / 3, "the plain value to be freed")
     assert client.touch("page", 1000)
     assert client.get("page") == value
     assert client.append("page", b"end")
@@ -65,13 +69,15 @@ def test_reload_turns_compression_off_and_keeps_the_items(server):
     client = server.connect("shop")
     value = b"x" * 2000
     client.set("compressed", value)
+    compress_stored_values(server, "shop")
     assert server.get_metric("tenant_live_bytes", "shop") < 100
     server.get_tenant_config("shop")["compression"] = "Off"
     server.reload()
     wait_until(lambda: "config_reloaded" in server.read_log())
-    client.set("plain", value)
-    assert 2000 < server.get_metric("tenant_live_bytes", "shop") < 2200
-    assert client.get_many(["compressed", "plain"]) == {"compressed": value, "plain": value}
+    rows = {f"plain:{index}": value for index in range(7000)}
+    assert client.set_many(rows) == []
+    assert client.get_many(["compressed", *rows]) == {"compressed": value, **rows}
+    assert server.get_metric("tenant_live_bytes", "shop") > len(rows) * len(value)
 
     server.get_tenant_config("shop")["compression"] = "zstd"
     server.write_config()

@@ -13,6 +13,7 @@ import pytest
 from support.fleet import make_tenant
 from support.processes import is_sanitizer_build, wait_until
 from support.text_connection import TextConnection
+from support.values import compress_stored_values
 
 MIB = 1 << 20
 
@@ -45,15 +46,17 @@ def test_compression_stays_within_a_small_budget(fleet):
     fleet.start()
     generator = random.Random(1)
     text = b" ".join(generator.choices([generator.randbytes(5).hex().encode() for _ in range(5000)], k=23_000))
-    for client in [server.connect("shop") for _ in range(16)]:
-        for index in range(4):
+    clients = [server.connect("shop") for _ in range(16)]
+    for client in clients:
+        for index in range(80):
             client.set(f"page{index}", text)
+    wait_until(lambda: server.get_metric("tenant_compression_saved_bytes", "shop") > 0, "a compressed value")
+    for client in clients:
+        for index in range(80):
             client.get(f"page{index}")
     assert server.get_resident_bytes("VmHWM") <= get_budget_bytes(16, 4)
 
 
-@pytest.mark.xfail(reason="N25: the workers' buffers for large values are outside the budget", raises=AssertionError,
-                   strict=False)
 def test_concurrent_compression_stays_within_a_small_budget(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"), node={"worker_threads": 16})
     fleet.start()
@@ -147,6 +150,7 @@ def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
     server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB"))
     fleet.start()
     server.connect("shop").set("page", b"".join(b"<td>%06d</td>" % row for row in range(4000)))
+    compress_stored_values(server, "shop")
     with ExitStack() as stack:
         readers = [stack.enter_context(closing(TextConnection(server.get_endpoint("shop"), max_segment_bytes=1400)))
                    for _ in range(900)]

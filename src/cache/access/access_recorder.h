@@ -47,16 +47,20 @@ class AccessRecorder {
                                                                 KeyEvent::Kind kind, const Item* item,
                                                                 IndexEntry entry, uint32_t unread_bytes,
                                                                 bool is_overwrite) {
+  // A plain value counts with the size that it will have when memory is short.
+  size_t value_bytes = 0;
+  if (item != nullptr) {
+    value_bytes = item->get_value_bytes();
+    if (!item->is_compressed) value_bytes = store_.get_compressor().estimate_stored_bytes(value_bytes);
+    value_bytes += unread_bytes;
+  }
   const bool is_curve_sample =
       store_.get_estimator().is_sampled(operation.hash) ||
-      (item != nullptr &&
-       store_.get_estimator().is_sampled_by_size(operation.hash, item->get_value_bytes() + unread_bytes));
+      (item != nullptr && store_.get_estimator().is_sampled_by_size(operation.hash, value_bytes));
   const bool concerns_policy = item == nullptr || !entry.is_empty();
   if (!is_curve_sample && !concerns_policy) return;
   const uint32_t item_bytes =
-      item != nullptr
-          ? Record::get_encoded_size(*item, item->get_value_bytes() + unread_bytes) + kIndexBytesPerEntry
-          : 0;
+      item != nullptr ? Record::get_encoded_size(*item, value_bytes) + kIndexBytesPerEntry : 0;
   const UnixSeconds expiry = item != nullptr ? item->expiry : 0;
   if (is_curve_sample) {
     const bool follows_miss =

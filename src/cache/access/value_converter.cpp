@@ -1,36 +1,10 @@
 #include "cache/access/value_converter.h"
 
-#include <mutex>
-
 namespace memtide {
 
 char* ValueConverter::allocate_buffer(size_t byte_count) {
   if (!buffers_) buffers_.emplace(16 * kKiB);
   return static_cast<char*>(buffers_->allocate(byte_count, 1));
-}
-
-std::optional<std::string_view> ValueConverter::compress_operand(const Operation& operation) {
-  const ValueView value = operation.get_value();
-  ValueCompressor& compressor = store_.get_compressor();
-  first_live_sequence_ = store_.get_log().get_first_live_sequence();
-  if (value.size() > store_.get_max_value_bytes() ||
-      !compressor.start_attempt(context_.worker_index, value.size()))
-    return std::nullopt;
-  const char* plain_bytes = value.bytes.data();
-  if (value.chain != nullptr) {
-    const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
-    plain_bytes = copy_chain(*value.chain);
-  }
-  if (plain_bytes == nullptr) return std::nullopt;
-  const std::optional<std::string_view> frame =
-      compressor.finish_attempt(context_.worker_index, {plain_bytes, value.size()});
-  if (!frame) release_encoded_frame();
-  return frame;
-}
-
-bool ValueConverter::has_flushed_dictionary(const Operation& operation) const {
-  return operation.get_value().is_compressed &&
-         store_.get_log().get_first_live_sequence() != first_live_sequence_;
 }
 
 const char* ValueConverter::copy_chain(const Chain& chain) {
@@ -52,7 +26,7 @@ bool ValueConverter::decompress_item(const char* chain_copy, Item& item) {
   const ValueView stored = item.get_value();
   item.set_value({});
   char* value = frame ? allocate_buffer(frame->plain_bytes) : nullptr;
-  if (value == nullptr || !store_.get_compressor().decompress_value(*frame, value)) {
+  if (value == nullptr || !store_.get_compressor().decompress_hit(*frame, value)) {
     context_.thread.add_count(Counter::kChecksumFailures);
     return false;
   }

@@ -1,4 +1,4 @@
-// Converts between the client's values and the stored ones. Everything between a lookup and a write moves
+// Decompresses stored values for a batch. Everything between a lookup and a write moves
 // stored bytes, and knows only that they are compressed. Its results are valid until its destruction. Not
 // thread-safe.
 #pragma once
@@ -21,13 +21,6 @@ class ValueConverter {
  public:
   explicit ValueConverter(const AccessContext& context) : context_(context), store_(context.store) {}
 
-  // Returns the frame of the operation's value, if that is worth compressing. It is valid until
-  // release_encoded_frame. Takes the key's lock.
-  std::optional<std::string_view> compress_operand(const Operation& operation);
-  // True if a flush has come since the operation's value was compressed. It is then compressed again, so
-  // that the flush leaves no old dictionary in use.
-  bool has_flushed_dictionary(const Operation& operation) const;
-
   char* allocate_buffer(size_t byte_count);
   // Requires the shard's lock. Returns null if a part of the chain is neither local nor verified.
   const char* copy_chain(const Chain& chain);
@@ -42,7 +35,6 @@ class ValueConverter {
   ItemStore& store_;
   std::optional<std::pmr::monotonic_buffer_resource> buffers_;
   LargeFrame large_frame_;
-  uint64_t first_live_sequence_ = 0;  // Of the log, before the current operation's value was compressed.
 };
 
 }  // namespace memtide

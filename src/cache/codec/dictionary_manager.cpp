@@ -17,7 +17,7 @@ constexpr int kTrainingNiceness = 10;
 // Every eighth sample, up to a limit, is not trained on, and measures the result.
 constexpr size_t kEvaluationStride = 8;
 constexpr size_t kMaxEvaluationCount = 2048;
-// A new dictionary makes the cleaner compress its survivors again, so it must be clearly better.
+// A new dictionary has all local values compressed again, so it must be clearly better.
 constexpr double kMinGain = 0.03;
 
 // A dictionary takes at most about 4% of a small tenant.
@@ -47,10 +47,10 @@ DictionaryManager::DictionaryManager(ValueCompressor& compressor, Options option
       dictionaries_(compressor.get_dictionaries()),
       options_(std::move(options)),
       generation_(dictionaries_.get_generation()),
-      schedule_(get_write_totals(), options_.size_bytes) {}
+      schedule_(compressor.get_write_totals(), options_.size_bytes) {}
 
 void DictionaryManager::update_training(uint64_t capacity_bytes) {
-  const WriteTotals totals = get_write_totals();
+  const WriteTotals totals = compressor_.get_write_totals();
   if (const uint64_t generation = dictionaries_.get_generation(); generation != generation_) {
     generation_ = generation;
     schedule_ = TrainingSchedule(totals, options_.size_bytes);
@@ -77,7 +77,7 @@ void DictionaryManager::start_sampling(uint64_t sample_bytes, uint64_t capacity_
   if (!options_.trains_inline && is_permit_taken.test_and_set()) return;
   TrainingPermit permit(options_.trains_inline ? nullptr : &is_permit_taken,
                         [](std::atomic_flag* flag) { flag->clear(); });
-  schedule_.record_start(get_write_totals());
+  schedule_.record_start(compressor_.get_write_totals());
   // The trainer's tables take about as much as the sample.
   sample_bytes = std::min(sample_bytes, compressor_.get_max_training_bytes() / 2);
   // NOLINTNEXTLINE(modernize-make-unique): a SampleSet is not movable.

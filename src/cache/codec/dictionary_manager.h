@@ -19,9 +19,8 @@ namespace memtide {
 class DictionaryManager {
  public:
   struct Options {
-    uint32_t client_thread_count = 1;  // The compressor's first threads. Their writes drive the schedule.
-    uint64_t size_bytes = 0;           // The tenant's, which bounds the sample.
-    bool trains_inline = false;        // For virtual time: start_training returns when it has finished.
+    uint64_t size_bytes = 0;     // The tenant's, which bounds the sample.
+    bool trains_inline = false;  // For virtual time: start_training returns when it has finished.
     std::function<void()> on_training_finished = [] {};  // Called on the training's thread.
   };
 
@@ -34,6 +33,7 @@ class DictionaryManager {
   // Null unless samples are needed. The caller adds the latest values, and then calls start_training.
   SampleSet* get_sample_set() { return job_ != nullptr ? &job_->samples : nullptr; }
   void start_training();
+  uint64_t get_max_sample_bytes() const { return schedule_.get_max_sample_bytes(); }
   bool is_training() const { return result_.valid(); }
 
  private:
@@ -54,7 +54,6 @@ class DictionaryManager {
 
   static TrainingResult run_job(const Job& job, const std::stop_token& stop_token);
   void start_sampling(uint64_t sample_bytes, uint64_t capacity_bytes);
-  WriteTotals get_write_totals() const { return compressor_.get_write_totals(options_.client_thread_count); }
 
   ValueCompressor& compressor_;
   DictionaryTable& dictionaries_;

@@ -1,6 +1,7 @@
 #include "cache/codec/training_schedule.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace memtide {
 namespace {
@@ -38,14 +39,14 @@ void TrainingSchedule::detect_drift(const WriteTotals& totals) {
 
 void TrainingSchedule::record_start(const WriteTotals& totals) {
   interval_bytes_ = std::min(4 * interval_bytes_, kMaxIntervalInSamples * max_sample_bytes_);
-  due_bytes_ = totals.plain_bytes + interval_bytes_;
+  last_due_bytes_ = std::exchange(due_bytes_, totals.plain_bytes + interval_bytes_);
 }
 
 void TrainingSchedule::record_outcome(const WriteTotals& totals, TrainingOutcome outcome) {
   if (has_drifted_)
     window_scale_ = outcome.has_new_dictionary ? 1 : std::min(2 * window_scale_, kMaxIntervalInSamples);
   if (outcome.is_compressible && !is_compressible_) {  // The small sample was a probe: start to grow it.
-    due_bytes_ = std::min(due_bytes_, totals.plain_bytes + kMinSampleBytes);
+    due_bytes_ = std::min(due_bytes_, last_due_bytes_ + kMinSampleBytes);
     interval_bytes_ = 4 * kMinSampleBytes;
   }
   is_compressible_ = outcome.is_compressible;

@@ -29,6 +29,7 @@ class TrainingSchedule {
   std::optional<uint64_t> poll_training(const WriteTotals& totals);
   void record_start(const WriteTotals& totals);
   void record_outcome(const WriteTotals& totals, TrainingOutcome outcome);
+  uint64_t get_max_sample_bytes() const { return max_sample_bytes_; }
 
  private:
   void detect_drift(const WriteTotals& totals);
@@ -36,6 +37,7 @@ class TrainingSchedule {
   uint64_t max_sample_bytes_;
   uint64_t start_bytes_;  // Of this generation of dictionaries.
   uint64_t due_bytes_;
+  uint64_t last_due_bytes_ = 0;  // Of the latest training.
   uint64_t interval_bytes_ = kMinSampleBytes;
   bool is_compressible_ = false;
 

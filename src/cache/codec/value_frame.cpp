@@ -1,15 +1,17 @@
-#define ZSTD_STATIC_LINKING_ONLY  // The stable API cannot size tables.
+#define ZSTD_STATIC_LINKING_ONLY  // The stable API cannot size tables or workspaces.
 #include "cache/codec/value_frame.h"
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
+#include <boost/container/small_vector.hpp>
 #include <cstring>
 #include <new>
 #include <stdexcept>
 #include <string>
 
-#include "cache/codec/compression_context.h"
+#include "base/system/mapped_region.h"
 
 namespace memtide {
 namespace {
@@ -24,24 +26,40 @@ constexpr size_t kBlockHeaderBytes = 3;
 constexpr int kBlockSizeShift = 3;
 constexpr uint32_t kLastCompressedBlock = 0b101;
 
-// Only a frame of a large value needs the heap, which gets that memory back for other uses.
-class FrameBuffer {
+// A smaller frame is assembled on the stack.
+constexpr size_t kMaxStackFrameBytes = 8 * kKiB;
+
+// One thread's, for all tenants. Its memory is resident as far as the largest value has used it, about 1 MiB.
+// The workspace is fixed: zstd would otherwise reallocate it as the sizes vary, which fragments the heap.
+class Encoder {
  public:
-  // Invalidates the previous result.
-  char* get_bytes(size_t byte_count) {
-    release_large_bytes();
-    if (byte_count <= small_bytes_.size()) return small_bytes_.data();
-    large_bytes_ = std::make_unique_for_overwrite<char[]>(byte_count);
-    return large_bytes_.get();
+  Encoder() : context_(ZSTD_initStaticCCtx(workspace_.data(), workspace_.size())) {
+    ZSTD_CCtx_setParameter(context_, ZSTD_c_compressionLevel, kFastCompressionLevel);
+    ZSTD_CCtx_setParameter(context_, ZSTD_c_contentSizeFlag, 0);
+    ZSTD_CCtx_setParameter(context_, ZSTD_c_dictIDFlag, 0);
+    // The default copies the dictionary's tables for each value above 32 KiB.
+    ZSTD_CCtx_setParameter(context_, ZSTD_c_forceAttachDict, ZSTD_dictForceAttach);
   }
-  void release_large_bytes() { large_bytes_.reset(); }
+
+  // Returns a whole zstd frame, or nothing after an error.
+  std::span<char> compress_value(std::string_view value, const ZSTD_CDict* dictionary) {
+    ZSTD_CCtx_reset(context_, ZSTD_reset_session_only);
+    ZSTD_CCtx_refCDict(context_, dictionary);
+    const size_t byte_count =
+        ZSTD_compress2(context_, output_.data(), output_.size(), value.data(), value.size());
+    return {output_.data(), ZSTD_isError(byte_count) != 0 ? 0 : byte_count};
+  }
 
  private:
-  std::array<char, ZSTD_COMPRESSBOUND(CompressionContext::kMaxUnsharedValueBytes)> small_bytes_;
-  std::unique_ptr<char[]> large_bytes_;
+  const MappedRegion workspace_{3 * kMiB};
+  const MappedRegion output_{ZSTD_COMPRESSBOUND(kMaxCompressibleBytes)};
+  ZSTD_CCtx* const context_;
 };
 
-thread_local FrameBuffer frame_buffer;
+uint64_t take_dictionary_serial() {
+  static std::atomic<uint64_t> last_serial{0};
+  return ++last_serial;
+}
 
 // Each thread's context serves all tenants.
 ZSTD_DCtx* get_decompression_context() {
@@ -73,7 +91,8 @@ EncodingDictionary::EncodingDictionary(std::string_view bytes, size_t max_table_
 }
 
 DecodingDictionary::DecodingDictionary(std::string_view bytes)
-    : dictionary_(ZSTD_createDDict(bytes.data(), bytes.size()), &ZSTD_freeDDict) {
+    : serial_(take_dictionary_serial()),
+      dictionary_(ZSTD_createDDict(bytes.data(), bytes.size()), &ZSTD_freeDDict) {
   if (dictionary_ == nullptr) throw std::runtime_error("ZSTD_createDDict failed");
 }
 
@@ -94,31 +113,25 @@ std::optional<ValueFrame> parse_frame(std::string_view stored) {
 
 std::optional<std::string_view> encode_frame(std::string_view value, DictionaryId dictionary_id,
                                              const EncodingDictionary* dictionary) {
-  const size_t buffer_bytes = ZSTD_compressBound(value.size());
-  char* const buffer = frame_buffer.get_bytes(buffer_bytes);
-  const CompressionContext context(value.size());
-  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);
-  ZSTD_CCtx_refCDict(context.get(), dictionary != nullptr ? dictionary->get() : nullptr);
-  const size_t frame_bytes = ZSTD_compress2(context.get(), buffer, buffer_bytes, value.data(), value.size());
+  static thread_local Encoder encoder;
+  const std::span<char> frame =
+      encoder.compress_value(value, dictionary != nullptr ? dictionary->get() : nullptr);
   // Without optional fields, the header differs from kZstdFrameHeader only in its last byte, the window size.
-  if (ZSTD_isError(frame_bytes) != 0 ||
-      !std::string_view(buffer, frame_bytes).starts_with(kZstdFrameHeader.substr(0, 5))) {
+  if (!std::string_view(frame.data(), frame.size()).starts_with(kZstdFrameHeader.substr(0, 5)))
     return std::nullopt;
-  }
-  char* blocks = buffer + kZstdFrameHeader.size();
+  char* blocks = frame.data() + kZstdFrameHeader.size();
   const bool has_block_headers = (*blocks & 0b111) != kLastCompressedBlock;
   const char* start = prepend_varint((value.size() << 5) | (dictionary_id << 1) | (has_block_headers ? 1 : 0),
                                      blocks + (has_block_headers ? 0 : kBlockHeaderBytes));
-  const std::string_view stored(start, buffer + frame_bytes);
+  const std::string_view stored(start, frame.data() + frame.size());
   if (stored.size() > value.size() - (value.size() / 8)) return std::nullopt;
   return stored;
 }
 
-void release_encoded_frame() { frame_buffer.release_large_bytes(); }
-
 bool decode_frame(const ValueFrame& frame, const DecodingDictionary* dictionary, char* destination) {
-  FrameBuffer buffer;
-  char* const start = buffer.get_bytes(kZstdFrameHeader.size() + kBlockHeaderBytes + frame.blocks.size());
+  boost::container::small_vector<char, kMaxStackFrameBytes> buffer(
+      kZstdFrameHeader.size() + kBlockHeaderBytes + frame.blocks.size(), boost::container::default_init);
+  char* const start = buffer.data();
   char* end = std::ranges::copy(kZstdFrameHeader, start).out;
   if (!frame.has_block_headers) {
     const uint32_t block_header = (frame.blocks.size() << kBlockSizeShift) | kLastCompressedBlock;

@@ -8,6 +8,7 @@
 
 #include <zstd.h>
 
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -24,14 +25,20 @@ inline constexpr uint32_t kDictionaryIdCount = 16;
 // One bit for each id.
 using DictionaryMask = uint16_t;
 
-// A worker compresses a value in one call, so these bound its other connections' wait to about 0.5 ms. Values
-// above the first limit gain little from a dictionary, and are compressed at a faster level.
+// A value is compressed and decompressed in one call, so these bound a step to about 1 ms. Values above the
+// first limit gain little from a dictionary, and are compressed at a faster level.
 inline constexpr uint32_t kMaxDictionaryValueBytes = 64 * kKiB;
 inline constexpr uint32_t kMaxCompressibleBytes = 256 * kKiB;
 // Every value that incr accepts is shorter.
 inline constexpr uint32_t kMinCompressibleBytes = 32;
 inline constexpr int kDictionaryCompressionLevel = 6;
 inline constexpr int kFastCompressionLevel = 3;
+
+// A class has the sizes above one power of two, up to the next.
+constexpr size_t get_size_class(size_t value_bytes) {
+  return std::bit_width(value_bytes - (value_bytes > 0 ? 1 : 0));
+}
+inline constexpr size_t kSizeClassCount = get_size_class(kMaxCompressibleBytes) + 1;
 
 // A trained zstd dictionary, prepared for one direction. Throws std::runtime_error if zstd rejects it.
 class EncodingDictionary {
@@ -50,8 +57,11 @@ class DecodingDictionary {
   explicit DecodingDictionary(std::string_view bytes);
   const ZSTD_DDict* get() const { return dictionary_.get(); }
   size_t get_memory_bytes() const { return ZSTD_sizeof_DDict(get()); }
+  // Nonzero, and unique in the process.
+  uint64_t get_serial() const { return serial_; }
 
  private:
+  const uint64_t serial_;
   std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> dictionary_;
 };
 
@@ -70,6 +80,10 @@ std::optional<ValueFrame> parse_frame(std::string_view stored);
 // What the log records about a value, in order to keep its dictionary and to report the saving.
 struct CompressionSummary {
   bool is_compressed() const { return dictionary_mask != 0; }
+  // The frame's header, without its blocks.
+  ValueFrame describe_frame(uint32_t stored_bytes) const {
+    return {stored_bytes + saved_bytes, static_cast<DictionaryId>(std::countr_zero(dictionary_mask))};
+  }
 
   uint32_t saved_bytes = 0;
   DictionaryMask dictionary_mask = 0;
@@ -86,8 +100,6 @@ inline CompressionSummary summarize_frame(std::string_view stored) {
 // 0.
 std::optional<std::string_view> encode_frame(std::string_view value, DictionaryId dictionary_id,
                                              const EncodingDictionary* dictionary);
-// Ends the validity of this thread's latest result, and frees its memory if it is large.
-void release_encoded_frame();
 
 // Writes frame.plain_bytes bytes. Returns false, and stays within them, if the frame is malformed.
 bool decode_frame(const ValueFrame& frame, const DecodingDictionary* dictionary, char* destination);

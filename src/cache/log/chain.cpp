@@ -27,7 +27,7 @@ ChainReference ChainTable::create_chain(std::string_view key, uint64_t hash) {
   chain->key = key;
   byte_count_ += count_heap_bytes(*chain);
   chain->value_bytes = 0;
-  chain->expiry = chain->read_time = 0;
+  chain->expiry = chain->read_time = chain->append_time = 0;
   chain->is_evicted = chain->is_lost = chain->was_indexed = false;
   chain->compression = {};
   chain->reference_count = 1;  // Publishes the other fields to the cleaner.

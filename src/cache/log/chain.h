@@ -91,6 +91,19 @@ struct Chain {
   Chain* next_released = nullptr;
 };
 
+// Requires the lock of its key.
+inline void decode_chain(Chain& chain, Item& item) {
+  item = {.key = chain.key,
+          .chain = &chain,
+          .cas = chain.cas,
+          .chain_bytes = chain.value_bytes,
+          .client_flags = chain.client_flags,
+          .expiry = chain.expiry,
+          .is_stale = chain.is_stale,
+          .has_recache_winner = chain.has_recache_winner,
+          .is_compressed = chain.compression.is_compressed()};
+}
+
 // Must not outlive the cache. Copying and destroying one is lock-free, on any thread.
 using ChainReference = boost::intrusive_ptr<Chain>;
 

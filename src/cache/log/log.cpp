@@ -68,6 +68,19 @@ bool Log::is_complete(const Segment& segment) const {
   return grace_period != 0 && epochs_.has_elapsed(grace_period);
 }
 
+uint64_t Log::get_next_sequence() const {
+  const std::scoped_lock lock(mutex_);
+  return next_sequence_;
+}
+
+// A freed segment stays kLocal for a grace period, which can have begun before this read section.
+std::span<const char> Log::find_local_records(SegmentHandle handle) const {
+  const Segment& segment = get_segment(handle.id);
+  if (segment.is_freed || find_live_segment(handle) == nullptr || !is_complete(segment)) return {};
+  const char* address = get_address(handle.id);
+  return {address, address != nullptr ? segment.get_used_bytes() : 0};
+}
+
 Log::HeadSet& Log::get_head_set(const Placement& placement) {
   if (placement.kind == SegmentKind::kSurvivor) return head_sets_[kSurvivorHeadSet];
   if (placement.kind == SegmentKind::kOverflow) return head_sets_[kOverflowHeadSet];
@@ -174,6 +187,7 @@ RemoteLocation Log::get_remote_location(const Segment& segment) const {
 
 void Log::initialize_segment(Segment& segment, SegmentKind kind, EvictionEpoch deadline) {
   segment.sequence = next_sequence_++;
+  segment.is_freed = false;
   segment.deadline = deadline;
   segment.kind = kind;
   segment.is_being_written = segment.is_retired = false;

@@ -125,7 +125,11 @@ class Log {
   }
   // Increases with each flush.
   uint64_t get_first_live_sequence() const { return first_live_sequence_; }
+  uint64_t get_next_sequence() const;
   bool is_complete(const Segment& segment) const;
+  // Empty unless the segment is complete, local and live. The bytes last to the end of the read section, also
+  // if no index entry refers to them.
+  std::span<const char> find_local_records(SegmentHandle handle) const;
 
   RecordDirectories& get_directories() { return directories_; }
   const RecordDirectories& get_directories() const { return directories_; }

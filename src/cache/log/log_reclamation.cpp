@@ -39,6 +39,7 @@ void Log::drop_segment(Segment& segment, Cause cause) {
 // A reader that has found an entry before its removal can still use the segment, so its state stays.
 void Log::free_segment(Segment& segment) {
   const std::scoped_lock lock(mutex_);
+  segment.is_freed = true;
   defer_reclamation(segment.state == SegmentState::kLocal ? std::optional(segment.slot.load()) : std::nullopt,
                     &segment);
 }

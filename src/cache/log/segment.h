@@ -100,6 +100,7 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<SegmentState> state{SegmentState::kFree};
   SegmentKind kind = SegmentKind::kClient;
   std::atomic<Cause> drop_cause{Cause::kUnknown};  // While kDropped.
+  std::atomic<bool> is_freed{false};               // From Log::free_segment until its id is reused.
 
   // Of an overflow segment. Only the RemoteTier writes them, under its mutex.
   SharedId key = kNoSharedId;  // Set once, before the first encryption. No byte changes from then on.

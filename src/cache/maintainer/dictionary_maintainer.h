@@ -22,14 +22,29 @@ class DictionaryMaintainer {
   uint32_t get_slot_count(uint32_t local_count) const;
 
  private:
+  // A point in the history of the tenant's writes.
+  struct WriteMark {
+    uint64_t plain_bytes = 0;  // As in WriteTotals.
+    uint64_t sequence = 0;     // Of the next segment.
+    TimePoint time = TimePoint::min();
+  };
+
+  // A segment whose values are sampled, if they were written at `min_write_time` or later.
+  struct SampleSource {
+    SegmentHandle segment;
+    TimePoint min_write_time = TimePoint::min();
+  };
+
   void release_dictionaries();
-  void list_sampled_segments();
+  void update_marks();
+  void list_sources();
   // Adds a bounded number of bytes. Returns true if there are no more to add.
   bool collect_samples(SampleSet& samples);
-  // Returns the bytes that it has handled.
-  size_t sample_record(const Segment& segment, Record record, SampleSet& samples);
+  // These concern the last source, and return the bytes that they have handled.
+  size_t sample_record(Record record, SampleSet& samples);
   size_t sample_chain(Chain& chain, SampleSet& samples);
   size_t add_sample(uint64_t hash, std::string_view stored, bool is_compressed, SampleSet& samples) const;
+  bool is_recent(uint64_t cas) const;
 
   ItemStore& store_;
   DictionaryManager manager_;
@@ -37,8 +52,12 @@ class DictionaryMaintainer {
   DictionaryMask retired_mask_ = 0;  // At the start of `grace_period_`.
   uint64_t grace_period_ = 0;
 
-  std::vector<SegmentHandle> sampled_segments_;  // While sampling. The next and newest one is last.
-  uint32_t sample_offset_ = 0;                   // In that one.
+  TimePoint now_;  // Of the current step.
+  // Between one and two samples' worth of values have been written since the older one.
+  WriteMark older_mark_;
+  WriteMark newer_mark_;
+  std::vector<SampleSource> sources_;  // While sampling. The next one is last.
+  uint32_t source_offset_ = 0;         // In that one.
 };
 
 }  // namespace memtide

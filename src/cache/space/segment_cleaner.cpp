@@ -15,7 +15,6 @@ constexpr size_t kPrefetchRecordCount = 32;
 // A record's header gives the next one's address, so the scan cannot overlap its own cache misses.
 constexpr uint32_t kScanPrefetchDistance = 4 * kKiB;
 constexpr size_t kBatchesPerStep = 16;
-constexpr size_t kMaxRecompressedBytesPerStep = 32 * kKiB;
 
 // A segment is scanned again once this share of it has expired, which bounds the scans in its life. The
 // records that expire sooner are listed, in at most a thousandth of its size.
@@ -49,7 +48,6 @@ SegmentCleaner::SegmentCleaner(ItemStore& store, PinnedChains& pinned_chains, Se
 SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& conditions) {
   if (!has_segment()) return Progress::kAbandoned;
   conditions_ = conditions;
-  recompressed_bytes_ = 0;
   time_ = store_.get_clock().get_time();
   if (offset_ == 0) start_time_ = conditions.now;
   for (size_t batch = 0; batch < kBatchesPerStep && offset_ < bytes_.size(); ++batch) {
@@ -72,10 +70,6 @@ SegmentCleaner::Progress SegmentCleaner::run_step(const CleaningConditions& cond
       }
     }
     for (const PendingRecord& pending : std::span(records).first(count)) {
-      if (recompressed_bytes_ >= kMaxRecompressedBytesPerStep) {
-        offset_ = pending.offset;
-        return Progress::kAdvanced;
-      }
       if (!(pending.record.is_chunk() ? clean_chunk(pending) : clean_record(pending))) {
         offset_ = pending.offset;
         return std::exchange(is_out_of_space_, true) ? Progress::kWaiting : Progress::kAdvanced;
@@ -129,7 +123,7 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
   const UnixSeconds expiry = updated.get_expiry();
   const std::optional<Destination> destination = examine_record({updated, pending.offset, pending.hash});
   if (!destination) return true;
-  const Record record = recompress_record(updated);
+  const Record record = updated;
   const uint32_t record_bytes = record.get_size();
   const Reservation space = reserve_space(*destination, record_bytes, record_bytes);
   if (!space && should_wait()) return false;
@@ -160,38 +154,6 @@ bool SegmentCleaner::clean_record(const PendingRecord& pending) {
     store_.evict_entry(*slot, pending.hash, state_);
   }
   return true;
-}
-
-// This frees old dictionaries, and reaches values that were appended to, or stored while CPU was short.
-Record SegmentCleaner::recompress_record(Record record) {
-  ValueCompressor& compressor = store_.get_compressor();
-  if (conditions_.is_writer_waiting || !compressor.is_enabled()) return record;
-  std::string_view value = record.get_value();
-  if (record.is_compressed()) {
-    const ValueFrame frame = parse_frame(value).value();
-    if (!compressor.is_outdated(frame)) return record;
-    buffer_.resize(frame.plain_bytes);
-    if (!compressor.decompress_value(frame, buffer_.data())) return record;
-    value = buffer_;
-    recompressed_bytes_ += value.size();
-  }
-  const std::optional<std::string_view> stored =
-      compressor.compress_value(store_.get_options().worker_count, value);
-  if (!stored) return record;
-  if (!record.is_compressed()) recompressed_bytes_ += value.size();
-  // An old dictionary may suit an old value better, and is worth keeping while ids are plentiful.
-  const bool has_spare_ids = compressor.get_dictionaries().get_dictionary_count() < kDictionaryIdCount / 2;
-  Item item;
-  record.decode_item(item);
-  const size_t record_bytes = Record::get_encoded_size(item, stored->size());
-  if (record_bytes > store_.get_geometry().max_record_bytes ||
-      (has_spare_ids && record_bytes > record.get_size() + (record.get_size() / 8))) {
-    return record;
-  }
-  item.set_value({.bytes = *stored, .is_compressed = true});
-  buffer_.resize(record_bytes);
-  Record::encode_item(buffer_.data(), item, {});
-  return Record(buffer_.data());
 }
 
 std::optional<SegmentCleaner::Destination> SegmentCleaner::examine_record(const PendingRecord& pending) {

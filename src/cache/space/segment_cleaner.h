@@ -90,9 +90,6 @@ class SegmentCleaner {
   bool clean_record(const PendingRecord& pending);
   bool clean_chunk(const PendingRecord& pending);
 
-  // Returns a record whose value is compressed with the active dictionary where that pays, or else `record`.
-  Record recompress_record(Record record);
-
   // Each takes the key's lock, and returns nothing if the record needs no copy.
   std::optional<Destination> examine_record(const PendingRecord& pending);
   std::optional<Destination> examine_chunk(const PendingRecord& pending, Chain& chain);
@@ -126,8 +123,6 @@ class SegmentCleaner {
   uint32_t offset_ = 0;
   uint32_t retained_bytes_ = 0;
   EvictionEpoch earliest_deadline_ = INT64_MAX;
-  size_t recompressed_bytes_ = 0;                 // In the current step.
-  std::string buffer_;                            // For recompress_record.
   bool is_out_of_space_ = false;                  // The record at `offset_` has found no space once.
   std::vector<ExpiringRecord> expiring_records_;  // With kExpire: those that expire later.
 };

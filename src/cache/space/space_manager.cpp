@@ -94,6 +94,8 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
   status.time = store_.get_clock().get_time();
   const MaintenanceStatus cleaning_status = run_cleaning(status);
   was_busy_ = cleaning_status == MaintenanceStatus::kWorking || has_started_upload;
+  if (compression_maintainer_.plan_work(conditions) && !was_busy_ && !status.is_writer_waiting)
+    result = std::max(result, compression_maintainer_.run_step(conditions, store_.get_maintenance_state()));
   result = std::max({result, cleaning_status, dictionary_maintainer_.run_step(conditions),
                      recency_maintainer_.run_step(status, eviction_time_)});
   const bool has_deferred_work =
@@ -126,6 +128,7 @@ void SpaceManager::apply_changes(TimePoint now) {
   for (Segment* segment : changes.opened) {
     segment->maintenance = {};
     order_.add_segment(*segment);
+    compression_maintainer_.add_segment(*segment);
   }
   for (Segment* segment : changes.dropped) {
     order_.remove_segment(*segment);

@@ -12,6 +12,7 @@
 
 #include "base/statistics/cache_statistics.h"
 #include "base/waiter_list.h"
+#include "cache/maintainer/compression_maintainer.h"
 #include "cache/maintainer/dictionary_maintainer.h"
 #include "cache/maintainer/directory_scan.h"
 #include "cache/maintainer/index_maintainer.h"
@@ -114,6 +115,7 @@ class SpaceManager {
   SegmentSearch remote_search_{order_, {Group::kRemote}};
   RecencyMaintainer recency_maintainer_{store_, order_};
   DictionaryMaintainer dictionary_maintainer_;
+  CompressionMaintainer compression_maintainer_{store_};
   PinnedChains pinned_chains_;
   UnindexedChains unindexed_chains_{store_, pinned_chains_};
   FlushedSegments flushed_segments_{store_};

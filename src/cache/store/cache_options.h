@@ -36,7 +36,7 @@ struct CacheOptions {
   uint32_t worker_count = 1;              // Upper bound of CacheAccess's worker_index.
   uint32_t maintenance_thread_count = 1;  // The most threads that call run_maintenance at once.
   uint64_t secret = 0;                    // Random. Seeds key hashes and CAS tokens.
-  // Dictionaries are then trained within a maintenance step, and compression ignores the machine's load.
+  // Dictionaries are then trained within a maintenance step.
   bool runs_in_virtual_time = false;
   CacheCallbacks callbacks;
   std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>();

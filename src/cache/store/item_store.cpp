@@ -43,7 +43,6 @@ ItemStore::ItemStore(CacheOptions cache_options, std::span<const PageIndex> loca
       access_times_(uint64_t{options_.size_pages} * geometry_.page_bytes, options_.worker_count,
                     options_.secret),
       removals_(uint64_t{options_.size_pages} * geometry_.page_bytes),
-      compressor_(options_.worker_count + 1, !options_.runs_in_virtual_time),
       thread_states_(count_threads(options_, geometry_) + 1) {}
 
 uint64_t ItemStore::get_counter(Counter counter) const {
@@ -236,6 +235,14 @@ void ItemStore::replace_last_chunks(Chain& chain, const Chunk& chunk, ThreadStat
   erase_chunks(chain, chunk.value_offset, state);
   chain.chunks.push_back(chunk);
   chain.value_bytes = chunk.value_offset + chunk.value_bytes;
+}
+
+void ItemStore::set_chain_fields(Chain& chain, const Item& item) const {
+  chain.cas = item.cas;
+  chain.client_flags = item.client_flags;
+  set_chain_expiry(chain, item.expiry);
+  chain.is_stale = item.is_stale;
+  chain.has_recache_winner = item.has_recache_winner;
 }
 
 void ItemStore::discard_chunks(Chain& chain, ThreadState& state) const {

@@ -58,6 +58,7 @@ class ItemStore {
   PromotionBudget& get_promotion_budget() { return promotion_budget_; }
   const RemovalSample& get_removals() const { return removals_; }
   ValueCompressor& get_compressor() { return compressor_; }
+  const ValueCompressor& get_compressor() const { return compressor_; }
 
   uint32_t get_max_value_bytes() const { return max_value_bytes_.load(std::memory_order_relaxed); }
   void set_max_value_bytes(uint32_t byte_count) { max_value_bytes_ = byte_count; }
@@ -138,6 +139,8 @@ class ItemStore {
   void account_dropped_entry(IndexEntry entry, ThreadState& state);
   static void account_garbage(Segment& segment, uint32_t byte_count, ThreadState& state);
   void set_chain_expiry(Chain& chain, UnixSeconds expiry) const;
+  // Gives the chain all fields of `item` but its key and value.
+  void set_chain_fields(Chain& chain, const Item& item) const;
   // Ends the value with `chunk`, which has the bytes of the chunks from its value_offset on, and further
   // ones.
   void replace_last_chunks(Chain& chain, const Chunk& chunk, ThreadState& state) const;
@@ -208,7 +211,7 @@ class ItemStore {
   RecentMisses recent_misses_;
   PromotionBudget promotion_budget_;
   RemovalSample removals_;
-  ValueCompressor compressor_;  // Its threads are the workers, and then maintenance.
+  ValueCompressor compressor_;
   std::atomic<uint32_t> max_value_bytes_{0};
   std::vector<ThreadState> thread_states_;  // The workers', the jobs', and then maintenance's.
   std::mutex flush_mutex_;

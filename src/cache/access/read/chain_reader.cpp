@@ -5,21 +5,6 @@
 #include "cache/command/unavailable_item.h"
 
 namespace memtide {
-namespace {
-
-void decode_chain(Chain& chain, Item& item) {
-  item = {.key = chain.key,
-          .chain = &chain,
-          .cas = chain.cas,
-          .chain_bytes = chain.value_bytes,
-          .client_flags = chain.client_flags,
-          .expiry = chain.expiry,
-          .is_stale = chain.is_stale,
-          .has_recache_winner = chain.has_recache_winner,
-          .is_compressed = chain.compression.is_compressed()};
-}
-
-}  // namespace
 
 void ChainReader::examine_chain(const Operation& operation, Lookup& lookup, Item& item) {
   Chain& chain = store_.get_chain(lookup.entry);

@@ -81,13 +81,7 @@ WriteStatus ItemWriter::write_record(Write& write, IndexSlot& slot, IndexEntry e
     ItemStore::account_garbage(*space.segment, record_bytes, thread_);
     return WriteStatus::kRepeat;
   }
-  if (item.is_compressed) {
-    if (converter_.has_flushed_dictionary(operation)) {
-      ItemStore::account_garbage(*space.segment, record_bytes, thread_);
-      return WriteStatus::kNeedsWait;
-    }
-    store_.get_log().add_compressed_value(*space.segment, summarize_frame(item.value));
-  }
+  if (item.is_compressed) store_.get_log().add_compressed_value(*space.segment, summarize_frame(item.value));
   commit_entry(write, slot,
                entry.move_to(IndexEntry::make_for_record(space.segment->id, space.offset, record_bytes)));
   return WriteStatus::kDone;
@@ -116,7 +110,6 @@ WriteStatus ItemWriter::write_chain(Write& write, IndexSlot& slot, IndexEntry en
   // The reply is decompressed from the lookup's bytes, which for a record are not a copy of a chain.
   if (source.is_compressed && source.chain == nullptr) item.set_value(source);
   thread_.chains.emplace_back(&chain);
-  if (converter_.has_flushed_dictionary(write.operation)) return WriteStatus::kNeedsWait;
   if (store_.is_lost(chain)) {
     if (write.is_promotion) return WriteStatus::kNeedsWait;  // It then gives up.
     context_.write_state.copy.reset();
@@ -130,11 +123,7 @@ WriteStatus ItemWriter::write_chain(Write& write, IndexSlot& slot, IndexEntry en
     store_.add_compressed_chunks(chain, chain.chunks);
   }
   if (write.operation.opcode == Opcode::kAppend) chain.append_time = context_.unix_now;
-  chain.cas = item.cas;
-  chain.client_flags = item.client_flags;
-  store_.set_chain_expiry(chain, item.expiry);
-  chain.is_stale = item.is_stale;
-  chain.has_recache_winner = item.has_recache_winner;
+  store_.set_chain_fields(chain, item);
   intrusive_ptr_add_ref(&chain);  // The entry's.
   commit_entry(write, slot, entry.move_to(store_.get_geometry().make_chain_entry(chain.id)));
   return WriteStatus::kDone;

@@ -34,13 +34,8 @@ struct Write {
 
 class ItemWriter {
  public:
-  ItemWriter(const AccessContext& context, ItemFinder& finder, ValueCopier& copier, ValueConverter& converter)
-      : context_(context),
-        store_(context.store),
-        thread_(context.thread),
-        finder_(finder),
-        copier_(copier),
-        converter_(converter) {}
+  ItemWriter(const AccessContext& context, ItemFinder& finder, ValueCopier& copier)
+      : context_(context), store_(context.store), thread_(context.thread), finder_(finder), copier_(copier) {}
 
   // See CacheAccess::set_reservation_hook.
   void set_reservation_hook(const std::function<void()>* hook) { reservation_hook_ = hook; }
@@ -72,7 +67,6 @@ class ItemWriter {
   ThreadState& thread_;
   ItemFinder& finder_;
   ValueCopier& copier_;
-  ValueConverter& converter_;
   const std::function<void()>* reservation_hook_ = nullptr;
 };
 

@@ -6,14 +6,12 @@
 namespace memtide {
 namespace {
 
-// The part of the decision's value that is not the operation's, and so is the item's present value. A
-// compressed operand counts too, since each attempt can compress it differently.
+// The part of the decision's value that is not the operation's, and so is the item's present value.
 ValueView get_source(const Operation& operation, const Decision& decision) {
   if (operation.opcode == Opcode::kPrepend) return decision.value_suffix;
   const ValueView first = decision.result.item.get_value();
   const ValueView operand = operation.get_value();
-  const bool is_operand =
-      !operand.is_compressed && first.bytes.data() == operand.bytes.data() && first.chain == operand.chain;
+  const bool is_operand = first.bytes.data() == operand.bytes.data() && first.chain == operand.chain;
   return is_operand ? ValueView{} : first;
 }
 
