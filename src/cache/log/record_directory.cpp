@@ -6,6 +6,7 @@
 #include <cstring>
 #include <iterator>
 
+#include "base/arithmetic.h"
 #include "base/hash.h"
 
 namespace memtide {
@@ -52,10 +53,15 @@ class Directory {
     return {{entry.hash, entry.extension}, entry.offset, end - entry.offset, entry.expiry};
   }
 
-  // Each probe can miss the CPU's cache, so the search starts where equal sizes would put the record.
+  // Where equal sizes would put the record. Requires an entry, and an offset within the segment.
+  size_t estimate_index(uint32_t offset) const { return uint64_t{offset} * entries_.size() / used_bytes_; }
+
+  // Each probe can miss the CPU's cache, so the search starts at an estimate, which the first probe corrects.
   std::optional<size_t> find_index(uint32_t offset) const {
     if (entries_.empty() || offset >= used_bytes_) return std::nullopt;
-    size_t first = uint64_t{offset} * entries_.size() / used_bytes_;
+    size_t first = estimate_index(offset);
+    first =
+        std::min(subtract_saturating(2 * first, estimate_index(entries_[first].offset)), entries_.size() - 1);
     size_t last = first;
     for (size_t step = 1; first > 0 && entries_[first].offset > offset; step *= 2)
       last = std::exchange(first, first - std::min(first, step));
@@ -85,6 +91,15 @@ std::optional<DirectoryRecord> RecordDirectories::find_record(const Segment& seg
   const Directory directory(get_address(segment.directory), segment);
   const std::optional<size_t> index = directory.find_index(offset);
   return index ? std::optional(directory.get_record(*index)) : std::nullopt;
+}
+
+void RecordDirectories::prefetch_record(const Segment& segment, uint32_t offset) const {
+  const std::scoped_lock lock(segment.mutex);
+  const Directory directory(get_address(segment.directory), segment);
+  if (directory.get_entries().empty() || offset >= segment.get_used_bytes()) return;
+  const Entry* entry = &directory.get_entries()[directory.estimate_index(offset)];
+  __builtin_prefetch(entry);
+  __builtin_prefetch(entry + 1);  // Its offset ends the record.
 }
 
 std::vector<DirectoryRecord> RecordDirectories::list_records(const Segment& segment) const {

@@ -71,6 +71,8 @@ class RecordDirectories {
   // Also finds a dead record. Returns nothing only if the segment has no directory, or no record starts at
   // `offset`. So it succeeds for each index entry of a segment that has been seen in kRemote.
   std::optional<DirectoryRecord> find_record(const Segment& segment, uint32_t offset) const;
+  // Starts the cache miss with which find_record would begin.
+  void prefetch_record(const Segment& segment, uint32_t offset) const;
   // The records that are not marked dead, by offset.
   std::vector<DirectoryRecord> list_records(const Segment& segment) const;
   // Requires the lock of the key's shard, and a kRemote segment: a local copy is read without its directory.

@@ -61,6 +61,10 @@ class RemoteItems {
 
   bool has_kept_chunks() const { return reads_.size() > page_reads_.size(); }
   size_t get_round_bytes() const { return total_bytes_; }
+  void reserve_reads(size_t count) {
+    reads_.reserve(reads_.size() + count);
+    page_reads_.reserve(count);
+  }
   // Each requires a remote segment, and a read section that lasts until the reads have started.
   void add_record_read(const Log& log, const Segment& segment, uint32_t offset);
   void add_chunk_read(const Log& log, const Segment& segment, Chain& chain, const Chunk& chunk);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "cache/command/commands.h"
 
@@ -17,10 +18,13 @@ struct RecordRange {
   uint32_t last_offset;  // Can lie beyond the page, but within the arena's mapping.
 };
 
+using RemoteEntries = boost::container::static_vector<IndexEntry, kPrefetchGroupSize>;
+
 // Sets the operation's hints from its first candidate, and returns the bytes of a local one that it will
 // read.
 [[gnu::always_inline]] inline RecordRange locate_record(ItemStore& store, Operation& operation,
-                                                        Candidates candidates) {
+                                                        Candidates candidates,
+                                                        RemoteEntries& remote_entries) {
   if (!candidates.find_next()) {
     __builtin_prefetch(&store.get_index().get_lock(operation.hash));  // Its version confirms the miss.
     return {};
@@ -39,7 +43,13 @@ struct RecordRange {
           : 0;
   operation.read_size_bound = size_bound;
   if (segment == nullptr || !is_get) __builtin_prefetch(&store.get_log().get_segment(entry.segment));
-  if (segment == nullptr) return {};
+  if (segment == nullptr) {
+    const Segment& remote_segment = store.get_log().get_segment(entry.segment);
+    prefetch_for_write(&remote_segment.mutex);
+    __builtin_prefetch(&remote_segment.write_offset);
+    remote_entries.push_back(entry);
+    return {};
+  }
   operation.likely_slot = &candidates.get_slot();
   return {segment + store.get_geometry().get_offset(entry),
           std::max<uint32_t>(size_bound, kCacheLineBytes) - 1};
@@ -54,6 +64,7 @@ struct RecordRange {
   std::array<BucketPair, kPrefetchGroupSize> buckets;
   std::array<RecordRange, kRecordsPerBurst> records;
   // NOLINTEND(*-member-init)
+  RemoteEntries remote_entries;
   for (size_t position = 0; position < operations.size(); ++position) {
     Operation& operation = operations[position];
     if (operation.opcode == Opcode::kNone) continue;
@@ -74,8 +85,8 @@ struct RecordRange {
       operation.likely_slot = nullptr;
       operation.read_size_bound = 0;
       if (operation.opcode == Opcode::kNone) continue;
-      records[record_count] =
-          locate_record(store, operation, index.find_candidates(operation.hash, buckets[position]));
+      records[record_count] = locate_record(
+          store, operation, index.find_candidates(operation.hash, buckets[position]), remote_entries);
       record_count += records[record_count].first != nullptr ? 1 : 0;
     }
     for (const RecordRange& record : std::span(records).first(record_count)) {
@@ -85,6 +96,10 @@ struct RecordRange {
       }
     }
   }
+  const Log& log = store.get_log();
+  for (const IndexEntry entry : remote_entries)
+    log.get_directories().prefetch_record(log.get_segment(entry.segment),
+                                          store.get_geometry().get_offset(entry));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cache/access/read/remote_reader.h"
 
+#include <algorithm>
 #include <mutex>
 #include <utility>
 
@@ -35,6 +36,8 @@ void RemoteReader::start_remote_reads(std::span<const Operation> operations, siz
   const Chain* kept_chain = context_.thread.chains.empty() ? nullptr : context_.thread.chains.back().get();
   if (kept_chain != nullptr && streams_chain(operations.front(), *kept_chain)) kept_chain = nullptr;
   context_.remote_items.start_round(kept_chain, context_.now);
+  context_.remote_items.reserve_reads(std::ranges::count_if(
+      operations, [](const Operation& operation) { return operation.get_remote_size_bound() > 0; }));
   add_partial_value_reads(operations.front());
   for (const Operation& operation : operations) {
     const bool is_first = &operation == operations.data();
