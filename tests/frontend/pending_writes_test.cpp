@@ -242,6 +242,15 @@ TEST_F(CloseMonitorTest, OnlyAnotherConnectionsCloseOrAnAcceptNeedsARound) {
   EXPECT_FALSE(monitor_.needs_round(open_descriptor));
 }
 
+TEST_F(CloseMonitorTest, ACheckCoversOnlyTheInputThatHasArrivedBeforeIt) {
+  const int open_descriptor = add_connection(false);
+  const TimePoint earlier_arrival_time = Clock::now() - milliseconds(1);
+  EXPECT_FALSE(monitor_.needs_round(open_descriptor));
+  add_connection(true);
+  EXPECT_FALSE(monitor_.needs_round(open_descriptor, earlier_arrival_time));
+  EXPECT_TRUE(monitor_.needs_round(open_descriptor, Clock::now()));
+}
+
 TEST_F(CloseMonitorTest, ListsAllClosedSocketsAndNoOpenOne) {
   for (int index = 0; index < 200; ++index) add_connection(index % 2 == 0);
   EXPECT_EQ(monitor_.list_closed_sockets().size(), 100);

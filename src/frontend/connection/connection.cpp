@@ -65,7 +65,7 @@ void Connection::end_wait() {
 // Each worker is taken to have as many connections, since the other workers' counts change too often.
 size_t Connection::get_free_bytes(size_t divisor) const {
   const TenantContext& tenant = context_->tenant;
-  const size_t connection_count = context_->get_counters().open_connections * tenant.worker_counters.size();
+  const size_t connection_count = context_->get_counters().connections.size() * tenant.worker_counters.size();
   return tenant.buffers.get_free_bytes(tenant.buffers.get_max_bytes() / divisor,
                                        (connection_count * sizeof(Connection)) + tenant.tls_state_bytes);
 }
@@ -278,7 +278,7 @@ void Connection::set_context(const ConnectionContext& context, TimePoint now) {
   pacing_waiter_.set_queue(context.waits);
   read_ahead_.set_queue(context.waits);
   request_timer_.set_counters(context_->get_counters().request_states, now);
-  stream_->get_socket().set_tenant_count(context_->get_counters().open_connections);
+  stream_->get_socket().set_list(context_->get_counters().connections);
 }
 
 // Turns do not show all activity: the kernel sends replies by itself, and after a pause of the server it has

@@ -130,6 +130,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   void unblock_sender();
   size_t count_readable_bytes(size_t max_bytes) override;
   size_t receive_bytes(std::span<char> destination) override;
+  std::function<void()> make_weak_callback() override { return waiter_.make_weak_callback(); }
   bool awaits_round() override { return read_ahead_.awaits_round(waiter_); }
   Status get_status() const override;
   const ClientSocket& get_socket() const override { return stream_->get_socket(); }

@@ -62,6 +62,7 @@ Endpoint::~Endpoint() {
     closed.get_future().wait();
     run_and_wait(worker, [&] { groups_[index].reset(); });
   }
+  asio::post(resources_.task_thread, asio::use_future([] {})).get();
 }
 
 void Endpoint::update_config(const TenantConfig& config) {
@@ -99,7 +100,7 @@ void Endpoint::dispatch_round(const std::shared_ptr<const CloseMonitor::Round>& 
   for (const CloseMonitor::Socket& socket : closes_.list_closed_sockets())
     closed_descriptors[socket.worker_index].push_back(socket.descriptor);
   for (size_t index = 0; index < groups_.size(); ++index) {
-    const bool has_participant = round->follows_pause ? tenant_.worker_counters[index].open_connections > 0
+    const bool has_participant = round->follows_pause ? tenant_.worker_counters[index].connections.size() > 0
                                                       : !closed_descriptors[index].empty();
     if (!has_participant) continue;
     resources_.workers[index]->post_task(

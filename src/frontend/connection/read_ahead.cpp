@@ -37,7 +37,7 @@ void ReadAhead::record_read(size_t byte_count, TimePoint arrival_time, TimePoint
 
 bool ReadAhead::awaits_round(const Waiter& waiter) {
   if (std::exchange(has_unchecked_input_, false) &&
-      monitor_.needs_round(source_.get_socket().get_descriptor()))
+      monitor_.needs_round(source_.get_socket().get_descriptor(), last_arrival_time_))
     awaited_round_ = monitor_.request_round();
   if (awaited_round_ == 0) return false;
   has_awaited_round_ = true;

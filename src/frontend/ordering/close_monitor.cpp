@@ -59,13 +59,21 @@ void CloseMonitor::unwatch_socket(int descriptor) const {
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
-bool CloseMonitor::needs_round(int own_descriptor) const {
+bool CloseMonitor::needs_round(int own_descriptor, TimePoint arrival_time) const {
+  // The thread's latest check that found nothing. It precedes all input of a later monitor at the same
+  // address.
+  thread_local std::pair<const CloseMonitor*, TimePoint> empty_check;
+  if (pauses_.get_pause_time() > handled_pause_time_.load()) return true;
+  if (empty_check.first == this && arrival_time < empty_check.second) return false;
+  const TimePoint start_time = Clock::now();
   const uint64_t accept_sequence = accept_sequence_;
-  if (accept_sequence % 2 != 0 || pauses_.get_pause_time() > handled_pause_time_.load()) return true;
+  if (accept_sequence % 2 != 0) return true;
   std::array<epoll_event, 2> events{};
   const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
   const int own_count = event_count > 0 && get_socket(events[0]).descriptor == own_descriptor ? 1 : 0;
-  return event_count != own_count || accept_sequence_ != accept_sequence;
+  if (event_count != own_count || accept_sequence_ != accept_sequence) return true;
+  if (event_count == 0) empty_check = {this, start_time};
+  return false;
 }
 
 uint64_t CloseMonitor::request_round() {

@@ -4,7 +4,7 @@
 // back, so after a pause all connections with input take part. Concurrent writers share a round.
 //
 // The check is one epoll_wait on a set that reports only closes and queued connections. It takes no lock
-// while that is empty.
+// while that is empty, and a busy worker's writers share it.
 //
 // Thread-safe.
 #pragma once
@@ -65,8 +65,9 @@ class CloseMonitor {
 
   // See PauseDetector::record_read.
   void record_read(TimePoint now) { pauses_.record_read(now); }
-  // For the input that the connection `own_descriptor` has read. Its own close does not count.
-  bool needs_round(int own_descriptor) const;
+  // For the input that the connection `own_descriptor` has read. Its own close does not count. A retry
+  // is sent after the close that it must follow, so a check covers all input that has arrived before it.
+  bool needs_round(int own_descriptor, TimePoint arrival_time = TimePoint::max()) const;
   // Returns the number of a round that starts after this call.
   uint64_t request_round();
   // Returns false if that round has ended. Otherwise `callback` is called then, and must live until that or

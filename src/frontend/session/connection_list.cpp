@@ -30,11 +30,13 @@ std::optional<ConnectionDetails> describe_socket(int descriptor) {
 void ConnectionList::add_socket(int descriptor) {
   const std::scoped_lock lock(mutex_);
   descriptors_.insert(descriptor);
+  ++size_;
 }
 
 void ConnectionList::remove_socket(int descriptor) {
   const std::scoped_lock lock(mutex_);
   descriptors_.erase(descriptor);
+  --size_;
 }
 
 // The lock keeps each descriptor open during its system calls, and is released between descriptors.

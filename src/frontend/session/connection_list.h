@@ -1,7 +1,8 @@
-// A tenant's open client sockets, for `stats conns`. Their details come from the kernel, so requests do no
-// work for them. Thread-safe.
+// A tenant's open client sockets on one worker, for `stats conns`. Their details come from the kernel, so
+// requests do no work for them. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <mutex>
 #include <set>
@@ -25,6 +26,7 @@ class ConnectionList {
   void add_socket(int descriptor);
   // Must precede the close.
   void remove_socket(int descriptor);
+  size_t size() const { return size_; }
 
   // Those with the lowest descriptors. Omits connections that have been reset.
   std::vector<ConnectionDetails> describe_connections(size_t max_count) const;
@@ -32,6 +34,7 @@ class ConnectionList {
  private:
   mutable std::mutex mutex_;
   std::set<int> descriptors_;
+  std::atomic<size_t> size_{0};
 };
 
 }  // namespace memtide

@@ -418,10 +418,32 @@ bool Session::finish_download(Call& call, CacheAccess& access) {
 
 bool Session::execute_control_request(Call& call, const Request& request, const Operation& operation) {
   if (request.type == RequestType::kAuthenticate) return authenticate_client(call, request, operation);
+  if (request.text == "conns") return list_connections(call, request);
   std::vector<Statistic> statistics;
   const StatisticsOutcome outcome =
       collect_statistics(request.text, context_->tenant, context_->policy->get_config(), statistics);
   encode_statistics(request, outcome, statistics, call.output);
+  return true;
+}
+
+// It takes several system calls for each connection.
+bool Session::list_connections(Call& call, const Request& request) {
+  if (!connection_report_.valid()) {
+    auto report = std::make_shared<std::promise<std::vector<Statistic>>>();
+    connection_report_ = report->get_future();
+    context_->tenant.post_task([report, &tenant = context_->tenant, policy = context_->policy,
+                                on_wake = channel_.make_weak_callback()] {
+      std::vector<Statistic> statistics;
+      collect_statistics("conns", tenant, policy->get_config(), statistics);
+      report->set_value(std::move(statistics));
+      on_wake();
+    });
+  }
+  if (connection_report_.wait_for(Duration::zero()) != std::future_status::ready) {
+    call.progress.state = State::kAwaitsFill;
+    return false;
+  }
+  encode_statistics(request, StatisticsOutcome::kListed, connection_report_.get(), call.output);
   return true;
 }
 

@@ -9,6 +9,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -69,7 +70,7 @@ class Session final {
   bool is_authenticated() const { return credential_ || !context_->policy->requires_authentication(); }
   TimePoint get_fill_deadline() const {
     if (authentication_wait_) return authentication_wait_->retry_time;
-    return awaits_copy_lock() ? TimePoint::max() : fill_wait_->deadline;
+    return awaits_copy_lock() || connection_report_.valid() ? TimePoint::max() : fill_wait_->deadline;
   }
   bool awaits_copy_lock() const { return access_state_.awaits_copy_lock(); }
   // Call when the client delays the next call. It ends a wait for the lock.
@@ -138,6 +139,7 @@ class Session final {
   bool finish_download(Call& call, CacheAccess& access);
   // These two return false, and set the call's state, if the request has not been executed.
   bool execute_control_request(Call& call, const Request& request, const Operation& operation);
+  bool list_connections(Call& call, const Request& request);
   bool authenticate_client(Call& call, const Request& request, const Operation& credentials);
   // The fields of a log line that name the tenant and the client.
   std::string describe_client() const;
@@ -157,6 +159,7 @@ class Session final {
   std::optional<FillWait> fill_wait_;
   std::optional<CredentialDigest> credential_;
   std::optional<AuthenticationWait> authentication_wait_;  // Of the next request.
+  std::future<std::vector<Statistic>> connection_report_;  // Of a `stats conns` that waits.
   uint8_t failed_authentication_count_ = 0;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -45,6 +46,10 @@ class ClientChannel {
   virtual size_t get_level(size_t /*added_bytes*/) const { return 0; }
   // True if the writes in the input have to wait for a round of the CloseMonitor. `on_wake` follows.
   virtual bool awaits_round() { return false; }
+  // Returns an `on_wake` that may outlive the session.
+  virtual std::function<void()> make_weak_callback() {
+    return [] {};
+  }
   virtual bool has_peer_closed() const = 0;
   virtual IpAddress get_peer_address() const = 0;
 
@@ -60,8 +65,8 @@ struct SessionCall {
     kAwaitsMemory,  // Until `on_wake`. See BufferBudget.
     kAwaitsRemote,  // Until `on_remote_complete`.
     kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
-    kAwaitsFill,    // Until `on_wake` or Session::get_fill_deadline. See PendingFills, CopyLock and
-                    // AuthenticationThrottle.
+    kAwaitsFill,    // Until `on_wake` or Session::get_fill_deadline. See PendingFills, CopyLock,
+                    // AuthenticationThrottle and TenantContext::post_task.
     kAwaitsWrite,   // Until `on_wake`. The next write may follow another connection's.
     kClosed,        // The output is the last.
   };

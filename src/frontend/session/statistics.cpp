@@ -120,8 +120,12 @@ class StatisticsCollector {
   }
 
   void add_connections_group() {
-    for (const ConnectionDetails& connection :
-         tenant_.connections.describe_connections(kMaxListedConnections)) {
+    std::vector<ConnectionDetails> connections;
+    for (const WorkerCounters& worker : tenant_.worker_counters) {
+      std::ranges::move(worker.connections.describe_connections(kMaxListedConnections - connections.size()),
+                        std::back_inserter(connections));
+    }
+    for (const ConnectionDetails& connection : connections) {
       const std::string prefix = fmt::format("{}:", connection.descriptor);
       const bool is_ipv6 = connection.peer_address.host.find(':') != std::string::npos;
       const char* input_state = connection.unread_bytes > 0 ? "conn_read" : "conn_waiting";

@@ -11,8 +11,7 @@ TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worke
 
 uint64_t TenantContext::count_open_connections() const {
   uint64_t connection_count = 0;
-  for (const WorkerCounters& counters : worker_counters)
-    connection_count += counters.open_connections.load(std::memory_order_relaxed);
+  for (const WorkerCounters& counters : worker_counters) connection_count += counters.connections.size();
   return connection_count;
 }
 

@@ -27,7 +27,7 @@ namespace memtide {
 
 // One worker's share of a tenant's counters.
 struct alignas(kCacheLineBytes) WorkerCounters {
-  std::atomic<uint32_t> open_connections{0};  // An accept increments it and the worker decrements it.
+  ConnectionList connections;
   SingleWriterCounter<uint64_t> evicted_connections;
   SingleWriterCounter<uint64_t> idle_connections;
   SingleWriterCounter<uint64_t> moved_connections;
@@ -79,7 +79,6 @@ class TenantContext {
   BufferBudget buffers;
   HotKeySampler hot_keys;
   AuthenticationThrottle authentication_throttle;
-  ConnectionList connections;
   PendingWrites pending_writes;
   RecentDeletes recent_deletes;
   SingleWriterCounter<uint64_t> accepted_connections;

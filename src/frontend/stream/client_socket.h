@@ -29,20 +29,17 @@ class ClientSocket {
   static constexpr size_t kMinBlockingBytes = 16 * kKiB;
 
   ClientSocket(int descriptor, const IpAddress& address, uint64_t accept_index, ConnectionList& list,
-               std::atomic<uint32_t>& tenant_count, std::atomic<uint32_t>& process_count)
+               std::atomic<uint32_t>& process_count)
       : descriptor_(descriptor),
         address_(address),
         accept_index_(accept_index),
-        list_(list),
-        tenant_count_(&tenant_count),
+        list_(&list),
         process_count_(process_count) {
-    list_.add_socket(descriptor_);
-    ++*tenant_count_;
+    list_->add_socket(descriptor_);
     ++process_count_;
   }
   ~ClientSocket() {
-    list_.remove_socket(descriptor_);
-    --*tenant_count_;
+    list_->remove_socket(descriptor_);
     --process_count_;
     close(descriptor_);
   }
@@ -52,9 +49,9 @@ class ClientSocket {
   // Sets the options that accepted sockets inherit, and that must hold before the accept.
   static void configure_listener(int listening_descriptor);
 
-  void set_tenant_count(std::atomic<uint32_t>& tenant_count) {
-    --*std::exchange(tenant_count_, &tenant_count);
-    ++tenant_count;
+  void set_list(ConnectionList& list) {
+    std::exchange(list_, &list)->remove_socket(descriptor_);
+    list.add_socket(descriptor_);
   }
 
   int get_descriptor() const { return descriptor_; }
@@ -99,8 +96,7 @@ class ClientSocket {
   const int descriptor_;
   const IpAddress address_;
   const uint64_t accept_index_;
-  ConnectionList& list_;
-  std::atomic<uint32_t>* tenant_count_;
+  ConnectionList* list_;
   std::atomic<uint32_t>& process_count_;
 };
 

@@ -140,9 +140,9 @@ void Listener::admit_connection(int descriptor, const IpAddress& address) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
   setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
   tenant_.accepted_connections.add(1);
-  auto socket = std::make_unique<ClientSocket>(
-      descriptor, address, tenant_.accepted_connections.get_value(), tenant_.connections,
-      tenant_.worker_counters[worker_index].open_connections, resources_.open_connections);
+  auto socket = std::make_unique<ClientSocket>(descriptor, address, tenant_.accepted_connections.get_value(),
+                                               tenant_.worker_counters[worker_index].connections,
+                                               resources_.open_connections);
   if (!policy_->requires_tls(address))
     return callbacks_.add_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
   handshaker_.add_stream(
