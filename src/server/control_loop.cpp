@@ -115,6 +115,7 @@ Result<> ControlLoop::open_components(const SavedState& state) {
        .incarnation = incarnation_,
        .cluster_keys = node.cluster_keys,
        .thread_count = get_background_thread_count(*config_),
+       .pool_bytes = config_->get_pool_bytes(),
        .on_message =
            [this](Incarnation, std::string_view bytes) {
              finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));

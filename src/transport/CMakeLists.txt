@@ -1,5 +1,6 @@
 add_subdirectory(flow_control)
+add_subdirectory(messaging)
 add_subdirectory(page)
 add_subdirectory(peer)
 
-memtide_add_library(transport SOURCES peer_transport.cpp DEPENDS memtide_page)
+memtide_add_library(transport SOURCES peer_transport.cpp DEPENDS memtide_messaging memtide_page)

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "transport/messaging/control_channel.h"
+#include "transport/messaging/datagram_channel.h"
 #include "transport/page/page_server.h"
 #include "transport/page/tcp_page_reader.h"
 #include "transport/page/tcp_page_transfer.h"
-#include "transport/peer/control_channel.h"
-#include "transport/peer/datagram_channel.h"
 #include "transport/peer/peer_listener.h"
 
 namespace memtide {
@@ -53,7 +53,7 @@ struct PeerTransport::Parts {
                 }),
         transfer_loops(options.thread_count, "page-transfers", EventLoop::Priority::kBackground),
         page_server(fence, keys, options.thread_count, transfer_loops),
-        page_transfer(transfer_loops, monitor, settings, arena.get_page_bytes()),
+        page_transfer(transfer_loops, monitor, settings, arena.get_page_bytes(), options.pool_bytes),
         control(context, connector, keys, exit_detector, options.on_message),
         datagrams(std::move(sockets.datagram), resolver, keys, options.on_datagram),
         listener(std::move(sockets.stream), connector, [this](TcpSocket socket, PeerSession session) {

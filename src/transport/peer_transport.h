@@ -33,7 +33,8 @@ struct TransportOptions {
   Incarnation incarnation = 0;
   std::vector<std::string> cluster_keys;  // None, one or two.
   uint32_t thread_count =
-      1;  // For the item reads of borrowers, and as many for transfers in both directions.
+      1;                    // For the item reads of borrowers, and as many for transfers in both directions.
+  uint64_t pool_bytes = 0;  // At the start. A larger pool allows more transfer buffers.
   // `sender` is authenticated.
   std::function<void(Incarnation sender, std::string_view message)> on_message = [](auto, auto) {};
   std::function<void(std::string_view payload)> on_datagram = [](auto) {};

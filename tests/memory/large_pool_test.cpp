@@ -13,7 +13,7 @@
 #include "memory/ledger.h"
 #include "tests/cluster/scripted_fleet.h"
 #include "tests/transport/processor_connection.h"
-#include "transport/peer/control_frames.h"
+#include "transport/messaging/control_frames.h"
 
 namespace memtide {
 namespace {

@@ -1,7 +1,7 @@
 // TLS, the handshake, control frames and datagrams, without sockets.
 #include <gmock/gmock.h>
 
-#include "transport/peer/control_frames.h"
+#include "transport/messaging/control_frames.h"
 #include "transport/peer/datagram_codec.h"
 #include "transport/peer/handshake.h"
 #include "transport/peer/tls_stream.h"

@@ -2,7 +2,7 @@
 // may authenticate, since the input does not know the key.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "transport/peer/control_frames.h"
+#include "transport/messaging/control_frames.h"
 #include "transport/peer/handshake.h"
 #include "transport/peer/tls_stream.h"
 

@@ -9,6 +9,7 @@ TestPeer::TestPeer(const TestPeerOptions& options) : arena_(options.page_bytes, 
                                            .incarnation = options.incarnation,
                                            .cluster_keys = options.keys,
                                            .thread_count = options.thread_count,
+                                           .pool_bytes = 4 * kGiB,
                                            .on_message =
                                                [this](Incarnation sender, std::string_view message) {
                                                  const std::scoped_lock lock(mutex_);

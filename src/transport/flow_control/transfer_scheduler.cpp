@@ -7,8 +7,6 @@
 namespace memtide {
 namespace {
 
-constexpr size_t kBaseBufferBytes = 6 * kMiB;
-constexpr size_t kBufferBytesPerThread = 2 * kMiB;
 // Lets transfers make up for a late timer under max_bandwidth.
 constexpr Duration kBandwidthBurst = std::chrono::milliseconds(10);
 
@@ -27,6 +25,13 @@ struct Operation {
   std::atomic<bool> has_failed{false};
 };
 
+// The fixed overhead of the memory budget covers 8 MiB. Further threads get a tenth of the part that grows
+// with the pool, and small tenants have small segments.
+size_t get_buffer_bytes(uint32_t page_bytes, size_t thread_count, uint64_t pool_bytes) {
+  const uint64_t extra_mebibytes = std::min<uint64_t>(2 * (thread_count - 1), pool_bytes / 512 / kMiB);
+  return std::max((8 + extra_mebibytes) * kMiB, uint64_t{2} * page_bytes);
+}
+
 std::vector<Transfer> group_by_lender(std::span<const PageExtent> extents, bool is_write, char* bytes) {
   std::vector<Transfer> transfers;
   for (const auto& [page, offset, length] : extents) {
@@ -40,10 +45,11 @@ std::vector<Transfer> group_by_lender(std::span<const PageExtent> extents, bool 
 
 }  // namespace
 
-TransferScheduler::TransferScheduler(const PageIoSettings& settings, uint32_t page_bytes, size_t thread_count)
+TransferScheduler::TransferScheduler(const PageIoSettings& settings, uint32_t page_bytes, size_t thread_count,
+                                     uint64_t pool_bytes)
     : settings_(settings),
-      buffers_(std::make_shared<TransferBufferPool>(
-          std::max(kBaseBufferBytes + (thread_count * kBufferBytesPerThread), size_t{2} * page_bytes))) {}
+      buffers_(std::make_shared<TransferBufferPool>(get_buffer_bytes(page_bytes, thread_count, pool_bytes))) {
+}
 
 TransferBuffer TransferScheduler::try_reserve_buffer(uint32_t byte_count) {
   return buffers_->try_reserve_buffer(byte_count);

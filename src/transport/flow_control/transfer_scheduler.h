@@ -51,8 +51,10 @@ class TransferScheduler : public PageTransfer {
   BandwidthCharge charge_bandwidth(size_t byte_count, TimePoint now);
 
  protected:
-  // The buffers suffice for `thread_count` threads that fill them, and as many that send them.
-  TransferScheduler(const PageIoSettings& settings, uint32_t page_bytes, size_t thread_count);
+  // The buffers suffice for `thread_count` threads that fill them, and as many that send them, as far as the
+  // memory budget of a server with `pool_bytes` allows.
+  TransferScheduler(const PageIoSettings& settings, uint32_t page_bytes, size_t thread_count = 1,
+                    uint64_t pool_bytes = 0);
 
   // Must not complete `transfer` before it returns.
   virtual void submit_transfer(Transfer transfer) = 0;

@@ -92,8 +92,8 @@ class TcpPageTransfer::Link final : public PageConnection, private TransferQueue
 };
 
 TcpPageTransfer::TcpPageTransfer(EventLoopGroup& loops, LenderMonitor& monitor,
-                                 const PageIoSettings& settings, uint32_t page_bytes)
-    : TransferScheduler(settings, page_bytes, loops.get_count()),
+                                 const PageIoSettings& settings, uint32_t page_bytes, uint64_t pool_bytes)
+    : TransferScheduler(settings, page_bytes, loops.get_count(), pool_bytes),
       loops_(loops),
       monitor_(monitor),
       links_(loops.get_count()) {}

@@ -17,7 +17,7 @@ namespace memtide {
 class TcpPageTransfer final : public TransferScheduler {
  public:
   TcpPageTransfer(EventLoopGroup& loops, LenderMonitor& monitor, const PageIoSettings& settings,
-                  uint32_t page_bytes);
+                  uint32_t page_bytes, uint64_t pool_bytes);
 
  private:
   class Link;

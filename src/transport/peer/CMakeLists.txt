@@ -2,9 +2,6 @@ memtide_add_library(peer
   SOURCES
     address_resolver.cpp
     cluster_keys.cpp
-    control_channel.cpp
-    control_frames.cpp
-    datagram_channel.cpp
     datagram_codec.cpp
     exit_detector.cpp
     handshake.cpp

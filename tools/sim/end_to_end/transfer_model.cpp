@@ -72,7 +72,7 @@ class TransferModel::Connection final : public TransferQueue::Connection {
 };
 
 TransferModel::TransferModel(PageLinkFinder find_link, const PageIoSettings& settings, uint32_t page_bytes)
-    : TransferScheduler(settings, page_bytes, 1), find_link_(std::move(find_link)) {}
+    : TransferScheduler(settings, page_bytes), find_link_(std::move(find_link)) {}
 
 TransferModel::~TransferModel() = default;
 

@@ -1,4 +1,4 @@
-#include "transport/peer/datagram_channel.h"
+#include "transport/messaging/datagram_channel.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "transport/peer/control_frames.h"
+#include "transport/messaging/control_frames.h"
 
 #include "transport/peer/wire.h"
 

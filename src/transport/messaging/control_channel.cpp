@@ -1,9 +1,9 @@
-#include "transport/peer/control_channel.h"
+#include "transport/messaging/control_channel.h"
 
 #include <algorithm>
 
 #include "base/log.h"
-#include "transport/peer/control_frames.h"
+#include "transport/messaging/control_frames.h"
 
 namespace memtide {
 namespace {
