@@ -5,6 +5,8 @@
 
 #include <deque>
 
+#include "transport/flow_control/transfer_queue.h"
+
 namespace memtide::sim {
 namespace {
 
@@ -144,6 +146,32 @@ TEST_F(TransferModelTest, ALenderThatOftenPausesTakesLessAndStopsFailingItsUploa
   EXPECT_GT(peers_[0].uploaded_bytes, 0);
   EXPECT_LT(3 * peers_[0].uploaded_bytes, peers_[1].uploaded_bytes);
   EXPECT_LT(peers_[0].failure_count - failure_count, 5);
+}
+
+// As a connection does that repeats its handshake under a new cluster key.
+TEST_F(TransferModelTest, AStallInALaterHandshakeEndsWithIt) {
+  struct IdleConnection final : TransferQueue::Connection {
+    bool is_connected() const override { return has_handshake_ended; }
+    void send_chunk(bool /*is_write*/, std::span<const TransferPiece> /*pieces*/) override { ADD_FAILURE(); }
+    void poll_replies() override {}
+    void detach_buffers() override {}
+    void handle_timeout() override { ADD_FAILURE(); }
+    void complete_transfer(PageTransfer::Callback /*on_complete*/, bool has_succeeded) override {
+      EXPECT_FALSE(has_succeeded);
+    }
+
+    bool has_handshake_ended = true;
+  } connection;
+  TransferQueue queue(transfer_, *peers_[0].lender, peers_[0].link.get_controller(), connection);
+  TimePoint now = events_.get_time();
+  queue.run_step(now);
+  connection.has_handshake_ended = false;
+  queue.add_transfer({.pieces = {{.length = 1}}});
+  for (TimePoint time = now; time != TimePoint::max(); time = queue.run_step(now)) now = time;
+  ASSERT_EQ(get_state(0), LenderState::kUnavailable);
+  connection.has_handshake_ended = true;
+  queue.run_step(now);
+  EXPECT_EQ(get_state(0), LenderState::kAvailable);
 }
 
 TEST_F(TransferModelTest, APauseOfTheBorrowerFailsNoUpload) {

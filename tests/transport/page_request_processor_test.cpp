@@ -49,6 +49,37 @@ TEST_F(PageRequestProcessorTest, RepliesDoNotDependOnHowBytesAreSplit) {
   }
 }
 
+TEST(DirectReadTest, TheBytesThatTheSocketRefusesAreInTheBuffer) {
+  constexpr uint32_t kLength = kMinDirectPayloadBytes;
+  const PageArena arena(4 * kLength, kPage + 1);
+  PageFence fence(arena);
+  fence.grant_page({kBorrower, kPage, kGeneration});
+  std::string image;
+  while (image.size() < kLength) image += std::to_string(image.size());
+  ASSERT_EQ(Connection(fence, kBorrower).execute_batch({make_write(1, image)}), kOk);
+
+  for (const size_t max_sent_bytes : {0U, 10U, 1000U, kLength, 2 * kLength}) {
+    Connection connection(fence, kBorrower);
+    const std::string requests = connection.encode_batch({make_read(0, 3), make_read(0, kLength)});
+    std::span<const char> input = requests;
+    std::string buffer(PageRequestProcessor::kMaxHeaderBytes + (size_t{2} * kLength), '?');
+    std::string stream;
+    const auto send = [&](std::span<const char> bytes, std::span<const char> later_bytes) {
+      EXPECT_EQ(later_bytes.data(), arena.get_page(kPage));
+      stream.assign(bytes.data(), bytes.size()).append(later_bytes.data(), later_bytes.size());
+      stream.resize(std::min(stream.size(), max_sent_bytes));
+      return stream.size();
+    };
+    const std::span<const char> batch =
+        connection.processor.process_requests(input, buffer, {}, send).value();
+    const std::span<const char> unsent = batch.subspan(stream.size());
+    stream.append(unsent.data(), unsent.size());
+    EXPECT_TRUE(connection.decode_batch(stream) ==
+                make_reply(image.substr(0, 3)) + make_reply(image.substr(0, kLength)))
+        << max_sent_bytes;
+  }
+}
+
 TEST_F(PageRequestProcessorTest, BorrowerReadsOnlyWhatItWroteUnderThisLease) {
   std::fill_n(arena_.get_page(kPage), kMinPageBytes, 's');
   EXPECT_EQ(connection_.execute_batch({make_read(0, 4)}), make_fenced_reply(4));

@@ -43,8 +43,12 @@ class Connection {
                                           Duration hold_time = {}) {
     std::string buffer(PageRequestProcessor::kMaxHeaderBytes + payload_bytes, '?');
     const Result<std::span<const char>> batch = processor.process_requests(input, buffer, hold_time);
+    return batch ? decode_batch(*batch) : std::nullopt;
+  }
+
+  std::optional<std::string> decode_batch(std::span<const char> batch) {
     std::vector<ReceivedEntry<PageReply>> replies;
-    if (!batch || !read_entries(reader_, *batch, replies)) return std::nullopt;
+    if (!read_entries(reader_, batch, replies)) return std::nullopt;
     std::string text;
     for (const auto& [reply, payload] : replies) {
       text += payload;

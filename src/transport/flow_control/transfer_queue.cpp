@@ -51,8 +51,9 @@ void TransferQueue::fail_transfers() {
 }
 
 TimePoint TransferQueue::run_step(TimePoint now) {
-  // The end of the handshake is the lender's first answer.
-  if (connection_.is_connected() && !std::exchange(was_connected_, true)) record_arrival(std::nullopt);
+  // The end of a handshake is an answer too. A change of the cluster key repeats it.
+  if (!std::exchange(was_connected_, connection_.is_connected()) && was_connected_)
+    record_arrival(std::nullopt);
   check_silence(now);
   const TimePoint send_time = send_chunks(now);
   complete_entries();

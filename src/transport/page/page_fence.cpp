@@ -102,9 +102,16 @@ bool PageFence::finish_write(const PageCapability& capability, uint64_t sequence
 
 bool PageFence::read_bytes(const PageCapability& capability, uint32_t offset,
                            std::span<char> destination) const {
+  return expose_bytes(capability, offset, destination.size(), [&](std::span<const char> bytes) {
+    std::memcpy(destination.data(), bytes.data(), bytes.size());
+  });
+}
+
+bool PageFence::expose_bytes(const PageCapability& capability, uint32_t offset, size_t length,
+                             absl::FunctionRef<void(std::span<const char>)> copy) const {
   return access_entry(capability, [&](const Entry& entry) {
-    if (!boost::icl::contains(entry.readable_ranges, make_range(offset, destination.size()))) return false;
-    std::memcpy(destination.data(), arena_.get_page(capability.page) + offset, destination.size());
+    if (!boost::icl::contains(entry.readable_ranges, make_range(offset, length))) return false;
+    copy({arena_.get_page(capability.page) + offset, length});
     return true;
   });
 }

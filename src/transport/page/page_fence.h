@@ -54,6 +54,10 @@ class PageFence {
 
   // Fails, and copies nothing, unless all bytes come from finished writes under this lease.
   bool read_bytes(const PageCapability& capability, uint32_t offset, std::span<char> destination) const;
+  // As read_bytes, but `copy` gets the bytes in the page, and must not wait or keep them. It is called only
+  // if the result is true.
+  bool expose_bytes(const PageCapability& capability, uint32_t offset, size_t length,
+                    absl::FunctionRef<void(std::span<const char> bytes)> copy) const;
 
   // Starts to load what read_bytes will need. Accepts any arguments.
   void prefetch_read(PageIndex page, uint32_t offset, uint32_t length) const;

@@ -8,9 +8,13 @@
 // as zeros, so a read without a lease measures the link. Every other payload byte belongs to a sealed record.
 #pragma once
 
+#include "base/types.h"
 #include "transport/peer/wire.h"
 
 namespace memtide {
+
+// For a shorter payload, a copy costs less than another system call.
+inline constexpr size_t kMinDirectPayloadBytes = 32 * kKiB;
 
 struct PageOperation {
   Wire64 generation;

@@ -6,12 +6,11 @@
 #include <span>
 
 #include "base/types.h"
+#include "transport/page/page_frames.h"
 #include "transport/peer/networking.h"
 
 namespace memtide {
 
-// Below this, a copy costs less than another system call.
-inline constexpr size_t kMinDirectPayloadBytes = 32 * kKiB;
 // A connection with more to receive then yields to the others of its thread.
 inline constexpr int kMaxReceivesPerTurn = 8;
 

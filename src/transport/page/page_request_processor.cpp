@@ -1,6 +1,7 @@
 #include "transport/page/page_request_processor.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace memtide {
 namespace {
@@ -12,9 +13,7 @@ constexpr size_t kPrefetchDepth = 12;
 
 Result<std::span<const char>> PageRequestProcessor::process_requests(std::span<const char>& input,
                                                                      std::span<char> buffer,
-                                                                     Duration hold_time) {
-  const auto hold_microseconds =
-      static_cast<uint32_t>(std::min<int64_t>(hold_time / std::chrono::microseconds(1), UINT32_MAX));
+                                                                     Duration hold_time, Sender send) {
   std::span<char> output = buffer.subspan(kMaxHeaderBytes);
   reply_entries_.clear();
   while (!output.empty() && reply_entries_.size() + sizeof(PageReply) <= kMaxBatchEntryBytes) {
@@ -28,18 +27,43 @@ Result<std::span<const char>> PageRequestProcessor::process_requests(std::span<c
       continue_write(input);
       if (transferred_bytes_ < request_.length) break;
     } else {
+      if (const auto batch = try_send_read(buffer, output, hold_time, send); !batch.empty()) return batch;
       payload_bytes = continue_read(output);
       output = output.subspan(payload_bytes);
     }
-    reply_entries_ += get_frame_bytes(
-        PageReply{.hold_time = hold_microseconds,
-                  .length = static_cast<uint32_t>(payload_bytes),
-                  .status = transferred_bytes_ < request_.length ? PageStatus::kPartial : finish_request()});
+    append_reply(payload_bytes, hold_time);
   }
-  if (reply_entries_.empty()) return std::span<const char>();
+  return reply_entries_.empty() ? std::span<const char>() : finish_batch(buffer, output.data());
+}
+
+void PageRequestProcessor::append_reply(size_t payload_bytes, Duration hold_time) {
+  reply_entries_ += get_frame_bytes(PageReply{
+      .hold_time =
+          static_cast<uint32_t>(std::min<int64_t>(hold_time / std::chrono::microseconds(1), UINT32_MAX)),
+      .length = static_cast<uint32_t>(payload_bytes),
+      .status = transferred_bytes_ < request_.length ? PageStatus::kPartial : finish_request()});
+}
+
+std::span<const char> PageRequestProcessor::finish_batch(std::span<char> buffer, const char* end) {
   char* const header = &buffer[kMaxHeaderBytes - get_batch_header_bytes(reply_entries_.size())];
   encoder_.write_header(reply_entries_, header);
-  return std::span<const char>(header, output.data());
+  return {header, end};
+}
+
+std::span<const char> PageRequestProcessor::try_send_read(std::span<char> buffer, std::span<char> output,
+                                                          Duration hold_time, Sender send) {
+  const size_t byte_count = std::min<size_t>(request_.length - transferred_bytes_, output.size());
+  if (!is_permitted_ || byte_count < kMinDirectPayloadBytes) return {};
+  std::span<const char> batch;
+  fence_.expose_bytes(get_capability(), get_next_offset(), byte_count, [&](std::span<const char> bytes) {
+    transferred_bytes_ += static_cast<uint32_t>(byte_count);
+    append_reply(byte_count, hold_time);
+    batch = finish_batch(buffer, output.data() + byte_count);
+    const size_t unsent_bytes =
+        std::min(batch.size() - send(batch.first(batch.size() - byte_count), bytes), byte_count);
+    std::memcpy(output.data() + (byte_count - unsent_bytes), bytes.last(unsent_bytes).data(), unsent_bytes);
+  });
+  return batch;
 }
 
 Result<bool> PageRequestProcessor::begin_request(std::span<const char>& input) {

@@ -24,6 +24,9 @@ struct PageServerCounters {
 
 class PageRequestProcessor {
  public:
+  // Sends the start of the concatenation without waiting, and returns its number of bytes.
+  using Sender = absl::FunctionRef<size_t(std::span<const char> bytes, std::span<const char> later_bytes)>;
+
   // A reply buffer has more bytes than this. The rest takes the payloads.
   static constexpr size_t kMaxHeaderBytes = get_batch_header_bytes(kMaxBatchEntryBytes);
 
@@ -34,8 +37,12 @@ class PageRequestProcessor {
   // Consumes `input` until it is empty or a batch of replies is full, and returns that batch, which is in
   // `buffer`. It is empty if no reply is due. Requests may be split anywhere. After an error the connection
   // must be closed. `hold_time` is how long `input` has been on this machine.
-  Result<std::span<const char>> process_requests(std::span<const char>& input, std::span<char> buffer,
-                                                 Duration hold_time = {});
+  //
+  // A batch that ends with a long read first goes to `send`, straight from the page, which saves a copy. Only
+  // the bytes of the result that it has not taken are then valid.
+  Result<std::span<const char>> process_requests(
+      std::span<const char>& input, std::span<char> buffer, Duration hold_time = {},
+      Sender send = [](auto, auto) { return size_t{0}; });
 
   // Of the current or the previous request.
   size_t get_latest_payload_bytes() const { return request_.get_payload_bytes(); }
@@ -57,6 +64,12 @@ class PageRequestProcessor {
   void continue_write(std::span<const char>& input);
   // Returns the number of bytes written to `output`.
   size_t continue_read(std::span<char> output);
+  void append_reply(size_t payload_bytes, Duration hold_time);
+  // Returns the batch whose payloads end at `end`.
+  std::span<const char> finish_batch(std::span<char> buffer, const char* end);
+  // Returns the batch, or nothing if the read is short or fenced. `output` is the unused end of `buffer`.
+  std::span<const char> try_send_read(std::span<char> buffer, std::span<char> output, Duration hold_time,
+                                      Sender send);
   PageStatus finish_request();
   void prefetch_reads();
 

@@ -79,8 +79,11 @@ asio::awaitable<void> PageServer::serve_connection(std::shared_ptr<TcpSocket> sh
     std::span<const char> input = received->buffered;
     std::vector<char> saved_input;
     while (received->get_total_bytes() > 0) {
-      const Result<std::span<const char>> replies =
-          processor.process_requests(input, buffer, Clock::now() - received->arrival_time);
+      std::optional<size_t> sent_bytes = 0;
+      const Result<std::span<const char>> replies = processor.process_requests(
+          input, buffer, Clock::now() - received->arrival_time, [&](auto bytes, auto later_bytes) {
+            return (sent_bytes = send_available(socket, bytes, later_bytes)).value_or(0);
+          });
       if (!replies) {
         log_event(LogLevel::kWarning, "page_connection_failed", "peer={:?} error={:?}",
                   format_remote_endpoint(socket), replies.error());
@@ -88,7 +91,7 @@ asio::awaitable<void> PageServer::serve_connection(std::shared_ptr<TcpSocket> sh
       }
       if (replies->empty()) break;
       add_counters(processor.take_counters());
-      const std::optional<size_t> sent_bytes = send_available(socket, *replies);
+      if (sent_bytes == 0) sent_bytes = send_available(socket, *replies);
       if (!sent_bytes) co_return;
       if (const std::span<const char> unsent = replies->subspan(*sent_bytes); !unsent.empty()) {
         const std::vector<char> saved_replies(unsent.begin(), unsent.end());
