@@ -42,5 +42,4 @@ A search of the machine code found no other byte loop in `src/transport`, `src/b
 
 ## Open
 
-- `try_write` still copies the sealed image. Sealing into the transfer buffer would save that.
 - The count of system calls for a small read is unchanged. Asio re-arms each socket with `epoll_ctl` after a wait.

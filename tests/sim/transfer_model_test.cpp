@@ -188,7 +188,10 @@ TEST_F(TransferModelTest, MaxBandwidthLimitsTheSumOfAllLinksAndFailsNoUpload) {
   settings_.max_bandwidth = kLinkBytesPerSecond / 100;
   run_uploads(1s);
   EXPECT_NEAR(run_uploads(20s), 0.01, 0.001);
-  for (const Peer& peer : peers_) EXPECT_EQ(peer.failure_count, 0);
+  for (const Peer& peer : peers_) {
+    EXPECT_EQ(peer.failure_count, 0);
+    EXPECT_TRUE(peer.lender->is_throttled(events_.get_time()));
+  }
 }
 
 }  // namespace

@@ -95,6 +95,8 @@ void LinkController::record_progress(Duration silence, TimePoint now) {
 
 void LinkController::record_lag(TimePoint now) { lender_.set_link_limited_until(now + kLagDuration); }
 
+void LinkController::record_throttling(TimePoint now) { lender_.set_throttled_until(now + kLagDuration); }
+
 void LinkController::record_outage(Duration duration, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   add_outage(duration, now);

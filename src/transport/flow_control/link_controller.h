@@ -57,6 +57,8 @@ class LinkController {
   void record_suspicion(Duration duration, TimePoint now);
   // Transfers are waiting for the link, or the lender has missed the read deadline.
   void record_lag(TimePoint now);
+  // Transfers are waiting for `max_bandwidth`.
+  void record_throttling(TimePoint now);
 
   bool admits_reads(TimePoint now) const { return now >= opening_time_.load(std::memory_order_relaxed); }
   // How long a get may wait without progress: twice the longest recent silence, at least a sixth of

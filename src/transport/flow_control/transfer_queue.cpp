@@ -122,7 +122,7 @@ TimePoint TransferQueue::send_chunks(TimePoint now) {
         lender_.set_bandwidth_delay_bytes(
             static_cast<uint64_t>(static_cast<double>(bandwidth_charge_.bytes_per_second) *
                                   to_seconds(controller_.get_base_round_trip())));
-        lender_.set_throttled_until(now + std::chrono::milliseconds(250));
+        controller_.record_throttling(now);
       }
       const TimePoint send_time = std::max(chunk_time_ + allowance.gap, bandwidth_charge_.end_time);
       if (send_time > now) return std::min(send_time, now + kCheckInterval);
