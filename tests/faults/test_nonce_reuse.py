@@ -1,4 +1,4 @@
-"""No key and nonce encrypt two plaintexts, under racing clients, flushes and repeated uploads."""
+"""No key and nonce encrypt two plaintexts, under racing clients, flushes, repeated uploads and moves."""
 
 import re
 import time
@@ -26,6 +26,8 @@ def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
                 history.wait_for_count("server_memtide_remote_hits", 2000)
                 with fleet.pause_server(lender):
                     time.sleep(pause_seconds)
+            fleet.lenders[0].run_command("drain", "--force", "--notice", "2s")
+            fleet.lenders[0].run_command("drain", "--undo")
             wait_until(lambda: history.get_window().counts["flushes"] > 0, "a flush")
             history.wait_for_count("server_memtide_remote_hits", 2000)
         encryption_count = 0
