@@ -97,6 +97,7 @@ std::string LostItems::describe_causes() const {
        {std::pair(recalled_count, "in pages that were taken back before their items had moved"),
         std::pair(evicted_count, "evicted because no other memory was found"),
         std::pair(lender_lost_count, "at a lender that failed")}) {
+    if (count > 0 && count == get_total()) return fmt::format("{} items ({})", count, cause);
     if (count > 0) causes.push_back(fmt::format("{} {}", count, cause));
   }
   return fmt::format("{} items ({})", get_total(), fmt::join(causes, ", "));

@@ -12,6 +12,8 @@ namespace {
 constexpr double kHistoryIdleAges = 32;
 // A merged interval spans at most this share of its age, which leaves about 40 intervals.
 constexpr double kMergedIntervalShare = 0.5;
+// More requests than any batch of a client has.
+constexpr double kLargeRiseTraffic = 1 << 16;
 
 // Spreads `count` evenly over the ages from `first_age` to `end_age`.
 void add_by_age(double count, double first_age, double end_age, AgeCounts& ages) {
@@ -111,10 +113,12 @@ void ReuseHistory::detect_shape_change(const ShadowQueue& queue) {
 // The verdict is not stored, so a false one ends when the rate is back.
 void ReuseHistory::detect_rate_change(const ShadowQueue& queue) {
   // Requests come in batches and clients stall. A change counts once it amounts to one request for each item.
+  // A large tenant's surge would need hours for that, and a false rise buys only what is filled meanwhile.
   const double min_traffic = queue.get_items_per_tenant_size();
   const auto score_split = [&](const Totals& before, const Totals& after) {
     const double expected_traffic = before.traffic / before.seconds * after.seconds;
-    if (std::max(after.traffic, expected_traffic) < min_traffic) return 0.0;
+    const bool is_large_rise = after.traffic > std::max(expected_traffic, kLargeRiseTraffic);
+    if (!is_large_rise && std::max(after.traffic, expected_traffic) < min_traffic) return 0.0;
     return std::abs(score_change({before.traffic, before.seconds}, {after.traffic, after.seconds}));
   };
   rate_change_index_ = shape_change_index_;

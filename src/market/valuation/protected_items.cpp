@@ -38,4 +38,10 @@ bool can_keep_protected_items(const MissCurve& curve, Duration idle_age, uint64_
   return protected_bytes > 0 && protected_bytes <= static_cast<double>(held_bytes);
 }
 
+bool has_cold_items(const MissCurve& curve, uint64_t held_bytes) {
+  const auto end_bytes = static_cast<double>(held_bytes);
+  return curve.active_bytes <= end_bytes && (curve.max_reuse_bytes <= end_bytes ||
+                                             curve.get_avoided_miss_rate(curve.active_bytes, end_bytes) <= 0);
+}
+
 }  // namespace memtide

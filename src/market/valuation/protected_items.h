@@ -15,5 +15,7 @@ double find_protected_write_bytes(const MissCurve& curve, Duration idle_age);
 // True if there are protected items, and LRU would keep all of them in `held_bytes`. The cache must then not
 // evict them early.
 bool can_keep_protected_items(const MissCurve& curve, Duration idle_age, uint64_t held_bytes);
+// True if some of the `held_bytes` have been unused for idle_age, and earn no hits.
+bool has_cold_items(const MissCurve& curve, uint64_t held_bytes);
 
 }  // namespace memtide

@@ -250,13 +250,13 @@ uint32_t TenantAccount::compute_lead_pages(double lead_bytes) const {
     item_pages = std::max(item_pages, std::min(kMarginPages + (kChangeLogLikelihood * item_pages),
                                                state_.settings.size_pages / 4.0));
   }
-  // An owner recalls twice as far ahead as its latest recalls have taken.
-  const double lead_times = state_.local_pages < state_.settings.size_pages
-                                ? std::clamp(2 * recall_seconds_ / to_seconds(kLeadTime), 1.0, kMaxLeadTimes)
-                                : 1;
+  // Within its size, an owner recalls twice as far ahead as its latest recalls have taken.
+  const double recall_pages =
+      std::min<double>(pages * 2 * recall_seconds_ / to_seconds(kLeadTime),
+                       subtract_saturating(state_.settings.size_pages, needed_pages_));
+  const double ahead_pages = std::max(state_.settings.size_pages * kBatchSizeShare, recall_pages);
   return 1 + static_cast<uint32_t>(
-                 std::lround(item_pages + std::clamp(state_.settings.size_pages * kBatchSizeShare,
-                                                     pages * lead_times, pages * kMaxLeadTimes)));
+                 std::lround(item_pages + std::clamp(ahead_pages, pages, pages * kMaxLeadTimes)));
 }
 
 uint32_t TenantAccount::get_round_trip_pages() const {

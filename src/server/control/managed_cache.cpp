@@ -81,8 +81,7 @@ TenantReport ManagedCache::make_report(Duration idle_age, TimePoint now) {
       uniform_curve.unread_write_bytes > 0 ? uniform_curve : *report.curve, idle_age, held_bytes);
   cache_->set_keeps_unread_writes(keeps_protected_items);
   // The market buys no pages for a tenant with cold items, so those must go first.
-  cache_->set_lru_order(keeps_protected_items &&
-                        report.curve->active_bytes <= static_cast<double>(held_bytes));
+  cache_->set_lru_order(keeps_protected_items && has_cold_items(*report.curve, held_bytes));
   burst_detector_.start_interval();
   const bool is_active = report.counters.values != reported_counters_.values;
   // Due times are aligned, so that all tenants of a server report in one wake-up.
