@@ -146,8 +146,7 @@ class Record {
   // Likewise while other threads read the record, each of which gets the old or the new expiry. Returns false
   // if the record would change its size, or the processor could split the store. That store races with plain
   // loads, since no atomic type is unaligned.
-  [[gnu::noinline, gnu::no_sanitize("thread")]] static bool try_update_expiry(char* data,
-                                                                              UnixSeconds expiry) {
+  [[gnu::noinline, gnu::no_sanitize_thread]] static bool try_update_expiry(char* data, UnixSeconds expiry) {
     struct [[gnu::packed, gnu::may_alias]] Field {
       UnixSeconds value;
     };
