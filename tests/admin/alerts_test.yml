@@ -19,6 +19,8 @@ tests:
       - {series: 'memtide_tenant_items{tenant="b"}', values: 1000+0x25 500+0x4}
       - {series: 'memtide_tenant_authentication_failures_total{tenant="a"}', values: 0+1x30}
       - {series: 'memtide_tenant_authentication_failures_total{tenant="b"}', values: 0+0x25 1+0x4}
+      - {series: 'memtide_tenant_certificate_expiry_seconds{tenant="a"}', values: 1100000+0x30}
+      - {series: 'memtide_tenant_certificate_expiry_seconds{tenant="b"}', values: 1300000+0x30}
     promql_expr_test:
       - expr: count by (alertname, instance, lender, tenant) (ALERTS{alertstate="firing"})
         eval_time: 15m
@@ -28,6 +30,7 @@ tests:
           - {labels: '{alertname="MemtideTenantFlushed",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideRemoteItemsLost",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideAuthenticationsFailing",tenant="a"}', value: 1}
+          - {labels: '{alertname="MemtideCertificateExpiring",tenant="a"}', value: 1}
   - interval: 30s
     input_series:
       - {series: 'memtide_tenant_removed_items_total{tenant="drained",cause="evicted"}', values: 0+0x25 500+0x4}

@@ -8,6 +8,7 @@ import urllib.parse
 
 import pytest
 
+from support.certificates import issue_certificate
 from support.fleet import make_tenant
 from support.processes import SOURCE_DIRECTORY, start_process, wait_until
 
@@ -43,7 +44,9 @@ def test_the_alert_rules_fire_for_their_incidents():
     subprocess.run(["promtool", "test", "rules", SOURCE_DIRECTORY / "tests/admin/alerts_test.yml"], check=True)
 
 
-def test_the_alert_rules_are_valid_and_documented(remote_tenant):
+def test_the_alert_rules_are_valid_and_documented(remote_tenant, tmp_path):
+    remote_tenant.server.config["tenant"][0].update(issue_certificate(tmp_path, "server").get_tenant_keys())
+    remote_tenant.server.apply_config()
     subprocess.run(["promtool", "check", "rules", ALERT_RULES], check=True)
     rules = ALERT_RULES.read_text()
     exported_names = set(re.findall(r"(?m)^\w+", remote_tenant.server.send_request("/metrics")[1]))

@@ -41,6 +41,8 @@ class ModelCache {
     return result;
   }
 
+  bool is_empty() const { return entries_.empty(); }
+
  private:
   struct Entry {
     Item item;
@@ -52,11 +54,13 @@ class ModelCache {
   uint64_t last_cas_ = 0;
 };
 
-std::string serve_stream(std::string_view stream, bool is_protected, size_t chunk_bytes, size_t batch_size) {
+std::string serve_stream(std::string_view stream, uint8_t mode, size_t chunk_bytes, size_t batch_size) {
   static RequestBatch batch;
+  const bool is_protected = mode >= 0xe0;
   DecoderState state{.max_value_bytes = kMaxValueBytes,
                      .requires_authentication = is_protected,
-                     .offers_authentication = is_protected};
+                     .offers_authentication = is_protected,
+                     .permissions = {.may_write = mode < 0xc0}};
   ModelCache cache;
   std::string replies;
   std::vector<char> input;
@@ -97,6 +101,7 @@ std::string serve_stream(std::string_view stream, bool is_protected, size_t chun
       }
     } while (batch.size() == batch_size || moved_bytes > 0);
   }
+  if (!state.permissions.may_write && (!cache.is_empty() || !upload.empty())) std::abort();
   return replies;
 }
 
@@ -105,9 +110,8 @@ std::string serve_stream(std::string_view stream, bool is_protected, size_t chun
 void check_codec(std::string_view prefix, const uint8_t* data, size_t size) {
   if (size == 0) return;
   const std::string stream = std::string(prefix).append(data + 1, data + size);
-  const bool is_protected = data[0] >= 0xe0;
-  if (serve_stream(stream, is_protected, stream.size(), RequestBatch::kCapacity) !=
-      serve_stream(stream, is_protected, 1 + (data[0] % 32), 1 + (data[0] % 3))) {
+  if (serve_stream(stream, data[0], stream.size(), RequestBatch::kCapacity) !=
+      serve_stream(stream, data[0], 1 + (data[0] % 32), 1 + (data[0] % 3))) {
     std::abort();
   }
 }

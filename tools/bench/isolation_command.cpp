@@ -26,12 +26,12 @@ namespace asio = boost::asio;
 
 constexpr auto kSetupTimeout = std::chrono::minutes(2);
 constexpr uint64_t kTenantBytes = 512 * kMiB;
-constexpr Dataset kSmallItems{1'000'000, 100};
+constexpr Dataset kSmallItems{200'000, 100};
 constexpr Dataset kNeighborItems{2000, 100};
 constexpr Dataset kSaleItems{2000, 50'000};
 constexpr double kLinkBytesPerSecond = 125e6;
 constexpr double kSaleShare = 0.8;  // Of the link. The sale offers twice that.
-constexpr unsigned kStormThreads = 32;
+constexpr unsigned kStormThreads = 12;
 const LoadShape kNeighborLoad{.connection_count = 8, .keys_per_second = 2000};
 
 struct Arguments {
@@ -239,7 +239,7 @@ class Experiment {
     require_value(enter_client_namespace(directory_));
     run_shell(
         fmt::format("in_server='nsenter --net --target {}'; $in_server ip link set client netns $$; "
-                    "$in_server tc qdisc add dev server root tbf rate 1gbit burst 16k limit 1500k; "
+                    "$in_server tc qdisc add dev server root tbf rate 1gbit burst 32k limit 1500k; "
                     "ip address add 10.0.0.2/24 dev client; ip link set client up",
                     capped.list_pids().front()));
     const LoadShape sale{.keys_per_second = 2 * static_cast<double>(cap) / kSaleItems.value_bytes};

@@ -31,6 +31,10 @@ void refuse_connection(int descriptor, std::string_view line) {
   close(descriptor);
 }
 
+size_t get_tls_state_bytes(const TenantConfig& config) {
+  return TlsClientStream::get_state_bytes(config.tls && !config.tls->client_authorities.empty());
+}
+
 // So that `stats` reports the real limit.
 void lower_max_connections(TenantConfig& config, uint64_t reachable_count, std::string_view action) {
   if (reachable_count >= config.max_connections) return;
@@ -58,7 +62,7 @@ void Listener::update_config(const TenantConfig& config) {
   lower_max_connections(lowered, descriptor_count - (descriptor_count / (kHeldPerFreeDescriptor + 1)),
                         "raise ulimit -n");
   if (config.tls)
-    lower_max_connections(lowered, config.max_buffered_bytes / 2 / TlsClientStream::kStateBytes,
+    lower_max_connections(lowered, config.max_buffered_bytes / 2 / get_tls_state_bytes(config),
                           "raise max_buffered");
   policy_ = std::make_shared<AccessPolicy>(std::move(lowered), policy_.get());
   handshaker_.set_policy(*policy_);
@@ -146,7 +150,8 @@ void Listener::admit_connection(int descriptor, const IpAddress& address) {
   if (!policy_->requires_tls(address))
     return callbacks_.add_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
   handshaker_.add_stream(
-      std::make_unique<TlsClientStream>(std::move(socket), *pacer_, tenant_.tls_state_bytes),
+      std::make_unique<TlsClientStream>(std::move(socket), *pacer_,
+                                        get_tls_state_bytes(policy_->get_config()), tenant_.tls_state_bytes),
       std::bind_front(&Listener::add_secured_stream, this, worker_index));
 }
 

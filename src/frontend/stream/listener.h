@@ -48,7 +48,7 @@ class Listener {
   void set_sockets(const ListeningSockets& sockets);
 
   // Calls `on_drained` once add_stream has got every connection on which a client can have sent a request
-  // before this call. That may be later, but is on the acceptor thread, and before `stop` returns.
+  // before this call. With TLS that can be later. Requires that the previous call's callback has run.
   void drain_backlog(std::function<void()> on_drained);
   // No callback follows.
   void stop();

@@ -8,7 +8,7 @@ namespace memtide {
 namespace {
 
 // A connection that has waited sends a quantum or more. The burst lets a wakeup be three quanta late.
-constexpr uint64_t kQuantaPerSecond = 4000;
+constexpr uint64_t kQuantaPerSecond = 8000;
 constexpr uint64_t kMinQuantumBytes = 16 * kKiB;
 constexpr size_t kQuantaPerBurst = 4;
 
@@ -61,7 +61,7 @@ void ReplyPacer::add_tokens(TimePoint now) {
 void ReplyPacer::schedule_wakeup(double missing_bytes) {
   if (std::exchange(is_timer_armed_, true)) return;
   const std::chrono::duration<double> delay(
-      std::max(missing_bytes / static_cast<double>(bytes_per_second_), 0.25 / kQuantaPerSecond));
+      std::max(missing_bytes / static_cast<double>(bytes_per_second_), 0.5 / kQuantaPerSecond));
   timer_.expires_after(std::chrono::ceil<Duration>(delay));
   timer_.async_wait([lifetime = weak_from_this()](const boost::system::error_code&) {
     if (const auto pacer = lifetime.lock()) pacer->wake_clients();

@@ -1,6 +1,7 @@
 // Limits the rate of one tenant's replies over all workers: a token bucket with a FIFO queue of connections.
 // Tokens are taken at the write and not at the wakeup, so a worker that was delayed cannot exceed the burst.
-// The burst is 1 ms of the rate, which bounds the queue that the tenant causes in the network interface.
+// The burst is 0.5 ms of the rate or 64 KiB, which bounds the queue that the tenant causes in the network
+// interface.
 //
 // Thread-safe, but one thread uses a Client at a time.
 #pragma once

@@ -69,14 +69,14 @@ std::string_view take_record(std::span<iovec>& parts) {
 
 }  // namespace
 
-TlsClientStream::TlsClientStream(std::unique_ptr<ClientSocket> socket, ReplyPacer& pacer,
-                                 std::atomic<uint64_t>& state_bytes)
-    : Stream(std::move(socket), pacer), state_bytes_(state_bytes) {
-  state_bytes_ += kStateBytes;
+TlsClientStream::TlsClientStream(std::unique_ptr<ClientSocket> socket, ReplyPacer& pacer, size_t state_bytes,
+                                 std::atomic<uint64_t>& total_state_bytes)
+    : Stream(std::move(socket), pacer), state_bytes_(state_bytes), total_state_bytes_(total_state_bytes) {
+  total_state_bytes_ += state_bytes_;
 }
 
 TlsClientStream::~TlsClientStream() {
-  state_bytes_ -= kStateBytes;
+  total_state_bytes_ -= state_bytes_;
   if (!is_open_ || has_unsent_bytes()) return;
   SSL_shutdown(engine_->get_connection());
   ERR_clear_error();

@@ -19,13 +19,16 @@ namespace memtide {
 
 class TlsClientStream final : public Stream {
  public:
-  // OpenSSL's state of a connection, with a client certificate, and the most that a handshake adds to it.
-  static constexpr size_t kStateBytes = 20 * kKiB;
+  // The most that a handshake adds to get_state_bytes.
   static constexpr size_t kHandshakeBytes = 64 * kKiB;
+  // What OpenSSL keeps for a connection.
+  static constexpr size_t get_state_bytes(bool has_client_certificate) {
+    return (has_client_certificate ? 32 : 20) * kKiB;
+  }
 
-  // Counts kStateBytes in `state_bytes`.
-  TlsClientStream(std::unique_ptr<ClientSocket> socket, ReplyPacer& pacer,
-                  std::atomic<uint64_t>& state_bytes);
+  // Counts `state_bytes` in `total_state_bytes`.
+  TlsClientStream(std::unique_ptr<ClientSocket> socket, ReplyPacer& pacer, size_t state_bytes,
+                  std::atomic<uint64_t>& total_state_bytes);
   ~TlsClientStream() override;
 
   // Processes the bytes that have arrived, which can take a millisecond. Returns true once the handshake has
@@ -57,7 +60,8 @@ class TlsClientStream final : public Stream {
   bool send_ciphertext(std::string_view ciphertext);
   void end_input();
 
-  std::atomic<uint64_t>& state_bytes_;
+  const size_t state_bytes_;
+  std::atomic<uint64_t>& total_state_bytes_;
   std::optional<TlsEngine> engine_;
   std::optional<TlsServerContext::AuthorityDigest> authority_;
   size_t handshake_input_bytes_ = 0;

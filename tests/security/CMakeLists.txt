@@ -1,0 +1,1 @@
+memtide_add_fuzzer(tls_stream SOURCES tls_stream_fuzzer.cpp DEPENDS memtide_frontend_stream)
