@@ -32,6 +32,27 @@ TEST_P(SlowHolderTest, NeitherLosesItemsWhileMemoryIsIdle) {
 
 INSTANTIATE_TEST_SUITE_P(PageTimes, SlowHolderTest, testing::Values(10ms, 60ms, 150ms, 300ms));
 
+TEST(SlowReplacementTest, HolderEvictsNothingWhileItsRequestIsOpen) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& holder = fleet.add_empty_tenant(0);
+  TestTenant& owner = fleet.add_empty_tenant(1);
+  owner.start_writes(kTestFloorPages - 4, 1s);
+  fleet.run_for(2s);
+  holder.start_writes(kTestTenantPages + 32, 4s);
+  fleet.run_for(8s);
+  fleet.add_empty_tenant(2);
+  fleet.run_for(3s);
+
+  fleet.set_paused(2, true);
+  owner.start_writes(12, 1s);
+  fleet.run_for(900ms);
+  fleet.set_paused(2, false);
+  fleet.run_for(5s);
+  EXPECT_EQ(owner.get_evicted_pages(), 0);
+  EXPECT_EQ(fleet.get_status(0).counters.unreplaced_pages, 0);
+  EXPECT_EQ(holder.get_evicted_pages(), 0);
+}
+
 TEST(TenantIdleAgeTest, CartsLendTheirEmptyPagesAndKeepTheirIdleItems) {
   TestFleet fleet(TradingMode::kFleet, 2s);
   TestTenant& carts = fleet.add_empty_tenant(0);

@@ -470,6 +470,9 @@ void BorrowerSession::enforce_deadlines() {
     }
   }
   for (auto& [tenant, holding] : holdings_) {
+    // Replacements may be on their way. An owner that cannot wait for them takes the coldest pages.
+    if (context_.now >= holding.get_next_deadline() && callbacks_.has_open_request(tenant))
+      holding.postpone_evacuation(context_.now);
     const uint32_t page_count = release_pages(tenant, holding.expire_notice_steps(context_.now),
                                               {.text = "notice ended, and no replacement found"});
     holding.unreplaced_pages += page_count;

@@ -24,6 +24,7 @@ struct BorrowerCallbacks {
   std::function<uint32_t(TenantId tenant)> get_page_allowance;
   // The tenant's remote pages that are under notice, or being vacated without a replacement.
   std::function<uint32_t(TenantId tenant)> count_pending_recall_pages;
+  std::function<bool(TenantId tenant)> has_open_request;  // At any lender.
   std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
   // Of dropped pages that the tenant was not vacating.
   std::function<void(TenantId tenant, uint32_t page_count)> report_loss;

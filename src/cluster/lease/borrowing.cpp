@@ -24,6 +24,10 @@ Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCal
     const PageCounts counts = count_pages(tenant);
     return counts.noticed + counts.unreplaced;
   };
+  callbacks_.has_open_request = [this](TenantId tenant) {
+    return std::ranges::any_of(
+        sessions_, [&](const auto& entry) { return entry.second.get_requests().contains(tenant); });
+  };
   callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
     replace_pending_recall_pages(tenant, page_count);
   };

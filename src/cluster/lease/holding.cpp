@@ -16,6 +16,8 @@ constexpr Duration kMinEvacuationTime = 1s;
 // Of a notice, and as a factor of the measured transfer time, for a transfer that needs more than half of it.
 constexpr double kMaxEvacuationShare = 7.0 / 8;
 constexpr double kMinRateMargin = 1.25;
+constexpr Duration kPostponement = 50ms;
+constexpr Duration kMaxPostponement = 3s;  // The timeout of a request.
 
 }  // namespace
 
@@ -63,6 +65,7 @@ uint32_t Holding::get_cancelable_page_count() const {
 
 void Holding::apply_notice(const wire::Notice& notice, TimePoint now) {
   notice_steps.clear();
+  is_notice_for_owner = notice.needs_acknowledgement();
   for (const wire::Notice::Step& step : notice.steps()) {
     notice_steps.push_back({.keep_pages = step.keep_pages(),
                             .start_time = now,
@@ -83,6 +86,13 @@ void Holding::schedule_evacuation(double safe_pages_per_second, double measured_
                  std::min(notice_seconds * kMaxEvacuationShare,
                           kMinRateMargin * page_count / measured_pages_per_second));
     next_release_time = step.release_time = std::min(next_release_time, step.end_time - to_duration(seconds));
+  }
+}
+
+void Holding::postpone_evacuation(TimePoint now) {
+  for (NoticeStep& step : notice_steps) {
+    if (is_notice_for_owner && now >= step.release_time && now < step.end_time + kMaxPostponement)
+      step.release_time = now + kPostponement;
   }
 }
 

@@ -39,6 +39,8 @@ struct Holding {
   void apply_notice(const wire::Notice& notice, TimePoint now);
   // Sets the release times of the notice steps. The first rate has a margin, and the second has none.
   void schedule_evacuation(double safe_pages_per_second, double measured_pages_per_second);
+  // Postpones the due steps of an owner's notice briefly, but not far beyond their end.
+  void postpone_evacuation(TimePoint now);
   // Advances past the deadlines up to `now`, and returns how many pages the caller must vacate.
   uint32_t expire_notice_steps(TimePoint now);
   TimePoint get_next_deadline() const;
@@ -50,7 +52,8 @@ struct Holding {
   uint32_t replaced_pages = 0;    // While the lender is unreachable. They keep their items.
   std::vector<NoticeStep> notice_steps;
   uint32_t final_keep_pages = kUnlimitedPages;  // Of the last notice step, also after it has expired.
-  NoticeStep limit_step;           // For the pages beyond a max_remote that a reload has lowered.
+  NoticeStep limit_step;  // For the pages beyond a max_remote that a reload has lowered.
+  bool is_notice_for_owner = false;
   bool awaits_cold_pages = false;  // effect::ListColdPages has been emitted for this lender.
   bool is_leaving = false;         // The lender is slow or unreachable.
   TimePoint last_grant_time;
