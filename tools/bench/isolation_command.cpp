@@ -31,14 +31,14 @@ constexpr Dataset kNeighborItems{2000, 100};
 constexpr Dataset kSaleItems{2000, 50'000};
 constexpr double kLinkBytesPerSecond = 125e6;
 constexpr double kSaleShare = 0.8;  // Of the link. The sale offers twice that.
-constexpr unsigned kStormThreads = 12;
+constexpr unsigned kStormThreads = 16;
 const LoadShape kNeighborLoad{.connection_count = 8, .keys_per_second = 2000};
 
 struct Arguments {
   std::string experiment;
   Duration duration = std::chrono::seconds(3);
   unsigned repeat_count = 3;
-  uint32_t server_threads = 4;
+  uint32_t server_threads = 8;
   double handshakes_per_second = 5000;
   std::string groups;
   std::filesystem::path executable;

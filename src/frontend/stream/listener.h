@@ -19,7 +19,8 @@ namespace memtide {
 
 // What the listeners of all tenants share.
 struct ListenerResources {
-  explicit ListenerResources(uint32_t worker_count) : handshake_pool(worker_count) {}
+  // A storm of handshakes leaves half of the CPUs idle, so that a worker which wakes up finds one.
+  explicit ListenerResources(uint32_t worker_count) : handshake_pool((worker_count + 1) / 2) {}
 
   boost::asio::io_context acceptor_context{1};
   HandshakePool handshake_pool;
