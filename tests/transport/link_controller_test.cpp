@@ -426,6 +426,14 @@ TEST_F(LinkControllerTest, DeadlineCoversTheRecentStallsOfABusyLenderButNotAFaul
   EXPECT_LT(controller_.get_read_deadline(), 10ms);
 }
 
+TEST_F(LinkControllerTest, TheBacklogCoversTheInjectedLatency) {
+  controller_.record_read({now_, now_ + kBaseRoundTrip});
+  const size_t byte_count = controller_.get_max_backlog_bytes();
+  ASSERT_GT(byte_count, 0);
+  settings_.injected_latency = 9 * kBaseRoundTrip;
+  EXPECT_EQ(controller_.get_max_backlog_bytes(), 10 * byte_count);
+}
+
 TEST_F(LinkControllerTest, OneLargeBatchIsNoFullLink) {
   for (int count = 0; count < 100; ++count) controller_.record_read({now_, now_ + kBaseRoundTrip});
   for (Duration delay = 1ms; delay < 500ms; delay += 1ms) {

@@ -149,7 +149,10 @@ Duration LinkController::get_base_round_trip() const {
 
 size_t LinkController::get_max_backlog_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return pacer_.is_congested() ? 0 : 2 * pacer_.get_window_bytes();
+  if (pacer_.is_congested()) return 0;
+  // The injected latency keeps a transfer in the backlog, but not in the window.
+  const Duration base = std::max(base_round_trip_.get_value(), Duration(std::chrono::microseconds(1)));
+  return 2 * pacer_.get_window_bytes() * (1 + (settings_.injected_latency.load() / base));
 }
 
 Duration LinkController::get_stall_timeout() const {
