@@ -13,12 +13,33 @@ bool modifies_value(const Operation& operation) {
 
 }  // namespace
 
-inline void CommandExecutor::decide_command(const Operation& operation, const Lookup& lookup,
-                                            Decision& decision) {
-  if (lookup.state == Lookup::State::kUnavailable)
-    return decide_without_item(operation, context_.unix_now, decision);
+inline void CommandExecutor::decide_command(const Operation& operation, Lookup& lookup, Decision& decision) {
+  Item& item = decision.result.item;
+  if (lookup.state == Lookup::State::kUnavailable) {
+    if (!invalidates_unavailable_item(operation))
+      return decide_without_item(operation, context_.unix_now, decision);
+    lookup.state = Lookup::State::kUnreadable;
+    lookup.loss_cause = Cause::kLenderLost;
+  } else if (modifies_value(operation) && lookup.is_found() && item.is_compressed &&
+             !converter_.decompress_item(lookup.chain_copy, item)) {
+    lookup.state = Lookup::State::kUnreadable;
+  }
   decide_action(operation, lookup.is_found(), context_.unix_now, store_.get_max_value_bytes(), number_buffer_,
                 decision);
+}
+
+inline bool CommandExecutor::try_apply_without_write(const Operation& operation, const Lookup& lookup,
+                                                     Decision& decision) {
+  if (decision.action == Decision::Action::kSetExpiry &&
+      !store_.try_set_expiry(lookup.entry, decision.result.item.expiry)) {
+    decision.action = Decision::Action::kWrite;
+  }
+  if (decision.action == Decision::Action::kWrite) return false;
+  // A value that this operation has reported as absent must not return later.
+  const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
+  if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable))
+    writer_.remove_entry(operation, lookup, Cause::kDeleted);
+  return true;
 }
 
 void CommandExecutor::execute_command(const Operation& operation, OperationResult& result) {
@@ -26,13 +47,14 @@ void CommandExecutor::execute_command(const Operation& operation, OperationResul
   if (!is_mutation(operation)) {  // Most gets with options change nothing, and so need no lock.
     Lookup lookup = finder_.find_item_unlocked(operation, result.item);
     if (lookup.state == Lookup::State::kNeedsRead) return;
-    if (lookup.state == Lookup::State::kUnavailable && invalidates_unavailable_item(operation)) {
-      lookup.state = Lookup::State::kUnreadable;
-    }
     Decision decision{result};
     decide_command(operation, lookup, decision);
     if (decision.action == Decision::Action::kKeep) return finish_command(operation, lookup, decision);
   }
+  execute_mutation(operation, result);
+}
+
+void CommandExecutor::execute_mutation(const Operation& operation, OperationResult& result) {
   for (bool may_evict_entry = false;;) {
     result.status = Status::kNeedsRemoteRead;
     std::unique_lock guard(store_.get_index().get_lock(operation.hash));
@@ -45,25 +67,9 @@ void CommandExecutor::execute_command(const Operation& operation, OperationResul
       return;
     }
     if (lookup.state == Lookup::State::kNeedsRead) return;
-    if (modifies_value(operation) && lookup.is_found() && result.item.is_compressed &&
-        !converter_.decompress_item(lookup.chain_copy, result.item)) {
-      lookup.state = Lookup::State::kUnreadable;
-    }
-    if (lookup.state == Lookup::State::kUnavailable && invalidates_unavailable_item(operation)) {
-      lookup.state = Lookup::State::kUnreadable;
-      lookup.loss_cause = Cause::kLenderLost;
-    }
-    const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
     Decision decision{result};
     decide_command(operation, lookup, decision);
-    if (decision.action == Decision::Action::kSetExpiry &&
-        !store_.try_set_expiry(lookup.entry, result.item.expiry))
-      decision.action = Decision::Action::kWrite;
-    if (decision.action != Decision::Action::kWrite) {
-      // A value that this operation has reported as absent must not return later.
-      if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable)) {
-        writer_.remove_entry(operation, lookup, Cause::kDeleted);
-      }
+    if (try_apply_without_write(operation, lookup, decision)) {
       guard.unlock();
       return finish_command(operation, lookup, decision);
     }
@@ -72,11 +78,11 @@ void CommandExecutor::execute_command(const Operation& operation, OperationResul
     // A concatenation examines only the chunk that its copy needs next. The copy of the operand has replaced
     // that copy, so the next attempt would find the chain again at its first chunk.
     if (write_status != WriteStatus::kDone && is_concatenation(operation) &&
-        lookup.state == Lookup::State::kUnreadable && lookup.slot != nullptr) {
+        lookup.state == Lookup::State::kUnreadable) {
       writer_.remove_entry(operation, lookup, Cause::kLenderLost);
     }
     guard.unlock();
-    if (context_.thread.replaced_entries.size() == context_.thread.replaced_entries.capacity())
+    if (context_.thread.replaced_entries.size() == ThreadState::kMaxReplacedEntryCount)
       store_.account_replaced_entries(context_.thread);
     if (write_status == WriteStatus::kDone) return finish_command(operation, lookup, decision, write.entry);
     if (const Status status = writer_.prepare_retry(write, write_status); status != Status::kOk) {

@@ -22,7 +22,12 @@ class CommandExecutor {
   void execute_command(const Operation& operation, OperationResult& result);
 
  private:
-  void decide_command(const Operation& operation, const Lookup& lookup, Decision& decision);
+  // Repeats attempts under the key's lock, until one succeeds or has to wait.
+  void execute_mutation(const Operation& operation, OperationResult& result);
+  // Makes the lookup kUnreadable if the command has to do without its item.
+  void decide_command(const Operation& operation, Lookup& lookup, Decision& decision);
+  // Requires the key's lock. Returns false if the action is kWrite, or has to become that.
+  bool try_apply_without_write(const Operation& operation, const Lookup& lookup, Decision& decision);
   void finish_command(const Operation& operation, const Lookup& lookup, const Decision& decision,
                       IndexEntry written_entry = {});
   // Moves a remote item home if it is hot.

@@ -112,7 +112,8 @@ class MovingTouchTest : public testing::Test {
       if (reply.status == Status::kOk) {
         ASSERT_EQ(reply.expiry, expiries_[index]) << "index " << index;
       }
-      if (random_() % 4 == 0 || touch_item(client_, index, expiries_[index] = draw_expiry()) != Status::kOk)
+      expiries_[index] = draw_expiry();
+      if (random_() % 4 == 0 || touch_item(client_, index, expiries_[index]) != Status::kOk)
         store_item(index);
     }
   }

@@ -20,6 +20,8 @@
 namespace memtide {
 
 struct alignas(kCacheLineBytes) ThreadState {
+  static constexpr size_t kMaxReplacedEntryCount = 32;
+
   void add_count(Counter counter, int64_t amount = 1) { counters[static_cast<size_t>(counter)].add(amount); }
 
   std::array<SingleWriterCounter<int64_t>, static_cast<size_t>(Counter::kCount)> counters;
@@ -33,8 +35,9 @@ struct alignas(kCacheLineBytes) ThreadState {
   // Of the current batch.
   std::vector<KeyEvent> key_events;
   std::vector<eviction::AccessEvent> access_events;
-  std::vector<ChainReference> chains;                                // Those that its results refer to.
-  boost::container::static_vector<IndexEntry, 32> replaced_entries;  // See account_replaced_entries.
+  std::vector<ChainReference> chains;  // Those that its results refer to.
+  // See ItemStore::account_replaced_entries.
+  boost::container::static_vector<IndexEntry, kMaxReplacedEntryCount> replaced_entries;
 };
 
 }  // namespace memtide

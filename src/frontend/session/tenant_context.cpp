@@ -60,7 +60,8 @@ LatencyByTier TenantContext::get_latency() const {
 TenantCounters TenantContext::get_total_counters() const {
   TenantCounters total{cache->get_counters(), get_connection_counters()};
   for (const WorkerCounters& counters : worker_counters) {
-    for (const Counter counter : {Counter::kSetCommands, Counter::kStoredItems})
+    for (const Counter counter :
+         {Counter::kSetCommands, Counter::kStoredItems, get_removal_counter(Cause::kReplaced)})
       total.cache.values[static_cast<size_t>(counter)] += counters.superseded_sets.get_value();
   }
   return total;
