@@ -181,6 +181,18 @@ class CommandLine {
     hotkeys.add_option("TENANT", hotkeys_.tenant, "The tenant's name")->required();
     add_parsed_option(hotkeys, "--password-file", "FILE", hotkeys_.credentials, load_credentials,
                       "A line USER:PASSWORD, if the tenant requires one");
+    const auto add_file = [&](const std::string& name, std::string& path, const std::string& description) {
+      return hotkeys.add_option(name, path, description)->check(CLI::ExistingFile);
+    };
+    TlsClientOptions& tls = hotkeys_.tls;
+    CLI::Option* authorities = add_file("--tls-ca-file", tls.ca_file, "Use TLS, and trust these authorities");
+    add_file("--tls-certificate-file", tls.certificate_file, "A client certificate")
+        ->needs(authorities)
+        ->needs(add_file("--tls-key-file", tls.key_file, "The key of the client certificate"));
+    hotkeys
+        .add_option("--tls-server-name", tls.server_name,
+                    "The name in the shards' certificates (default: each host)")
+        ->needs(authorities);
   }
 
   void add_control_commands() {

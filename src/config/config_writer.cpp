@@ -23,7 +23,7 @@ std::string format_exact_duration(Duration duration) {
                                       : fmt::format("{}ns", nanoseconds);
 }
 
-const std::string& to_string(const std::string& text) { return text; }
+std::string to_string(const std::string& text) { return text; }
 
 template <typename T>
 toml::array to_string_array(const std::vector<T>& values) {

@@ -131,7 +131,8 @@ def test_reload_closes_the_clients_of_a_removed_authority(start_tls_server, tmp_
     contexts, connections = [], []
     for issuer in issuers:
         intermediate = issue_certificate(tmp_path, "intermediate", issuer=issuer, is_authority=True)
-        contexts.append(make_client_context(authority, issue_certificate(tmp_path, "client", intermediate), tls_version))
+        client = issue_certificate(tmp_path, "client", issuer=intermediate)
+        contexts.append(make_client_context(authority, client, tls_version))
         connections.append(open_connection(server, contexts[-1]))
         connections.append(open_connection(server, contexts[-1], connections[-1].socket.session))
         assert connections[-1].socket.session_reused
@@ -167,3 +168,14 @@ def test_reload_excludes_a_client_during_its_handshake(start_tls_server, authori
         secured.sendall(b"version\r\n")
         if secured.recv(100) == b"":
             raise ConnectionResetError
+
+
+def test_hotkeys_verifies_the_server_and_presents_a_certificate(start_tls_server, tmp_path, authority):
+    server = start_tls_server(tls_client_ca_file=str(authority.path))
+    client = issue_certificate(tmp_path, "client", issuer=authority)
+    identity = ["--tls-certificate-file", client.path, "--tls-key-file", client.key_path]
+    for options, cause in [([], "pass --tls-ca-file"), (["--tls-ca-file", client.key_path], "cannot load"),
+                           (["--tls-ca-file", client.path, *identity], "TLS: unable to"),
+                           (["--tls-ca-file", authority.path, "--tls-server-name", "other", *identity], "mismatch")]:
+        assert cause in server.run_command("hotkeys", "carts", *options, expected_code=2).stderr
+    assert "No key" in server.run_command("hotkeys", "carts", "--tls-ca-file", authority.path, *identity).stdout

@@ -36,9 +36,8 @@ class StreamPair {
     std::array<int, 2> descriptors{};
     if (socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()) != 0) std::abort();
     client_descriptor_ = descriptors[0];
-    stream_.emplace(
-        std::make_unique<ClientSocket>(descriptors[1], IpAddress(), 0, list_, open_count_, open_count_),
-        *pacer_, 0, state_bytes_);
+    stream_.emplace(std::make_unique<ClientSocket>(descriptors[1], IpAddress(), 0, list_, open_count_),
+                    *pacer_, 0, state_bytes_);
   }
   ~StreamPair() { close(client_descriptor_); }
   StreamPair(const StreamPair&) = delete;

@@ -72,7 +72,15 @@ struct ReportOptions {
   bool prints_csv = false;
 };
 
+struct TlsClientOptions {
+  std::string ca_file;  // Empty for no TLS.
+  std::string certificate_file;
+  std::string key_file;
+  std::string server_name;  // Empty expects the host of the address.
+};
+
 struct HotKeysOptions {
+  TlsClientOptions tls;
   std::string tenant;
   std::vector<Credential> credentials;  // The first one is used.
 };

@@ -4,8 +4,6 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/asio/ip/tcp.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -18,6 +16,7 @@
 #include "base/units.h"
 #include "cli/common/commands.h"
 #include "cli/common/output.h"
+#include "cli/inspection/tenant_connection.h"
 
 namespace memtide {
 namespace {
@@ -28,7 +27,6 @@ using Statistics = std::map<std::string, std::string>;
 constexpr Duration kSamplingDuration = std::chrono::seconds(2);
 constexpr size_t kMaxKeyCount = 20;
 constexpr size_t kMaxStatisticCount = 1000;
-constexpr size_t kMaxLineBytes = 1024;
 constexpr size_t kMaxThreadCount = 256;
 
 struct Shard {
@@ -56,32 +54,27 @@ std::vector<Shard> find_shards(const FleetStatus& fleet, const std::string& tena
 
 Result<Statistics> fetch_statistics(const HostPort& address, const HotKeysOptions& options,
                                     Duration timeout) {
-  boost::asio::ip::tcp::iostream stream;
-  stream.expires_after(timeout);
-  stream.connect(address.host, std::to_string(address.port));
-  const auto send_request = [&](std::string_view request) {  // Returns the next line of the replies.
-    std::array<char, kMaxLineBytes> line{};
-    stream << request << std::flush;
-    stream.getline(line.data(), line.size());
-    return std::string(absl::StripAsciiWhitespace(line.data()));
-  };
-  std::string line = send_request("stats hotkeys\r\n");
+  TenantConnection connection;
+  if (const Result<> connected = connection.connect_to(address, options.tls, timeout); !connected)
+    return tl::unexpected(connected.error());
+  std::string line = connection.send_request("stats hotkeys\r\n");
+  if (line.ends_with("requires TLS")) return make_error("the tenant requires TLS; pass --tls-ca-file");
   // Only on demand, since a tenant without passwords would store the credential as an item.
   if (line == "CLIENT_ERROR unauthenticated") {
     if (options.credentials.empty())
       return make_error("the tenant requires a password; pass --password-file");
     const std::string value =
         options.credentials.front().username + " " + options.credentials.front().password;
-    line = send_request(fmt::format("set auth 0 0 {}\r\n{}\r\n", value.size(), value));
-    if (line == "STORED") line = send_request("stats hotkeys\r\n");
+    line = connection.send_request(fmt::format("set auth 0 0 {}\r\n{}\r\n", value.size(), value));
+    if (line == "STORED") line = connection.send_request("stats hotkeys\r\n");
   }
   Statistics statistics;
   for (size_t count = 0; line.starts_with("STAT ") && count < kMaxStatisticCount; ++count) {
     statistics.insert(std::pair<std::string, std::string>(absl::StrSplit(line.substr(5), ' ')));
-    line = send_request("");
+    line = connection.send_request("");
   }
   if (line == "END") return statistics;
-  return tl::unexpected(line.empty() ? stream.error().message() : line);
+  return tl::unexpected(line.empty() ? connection.describe_error() : line);
 }
 
 // Adds the keys of `shard` to `keys`.
