@@ -178,8 +178,6 @@ class PageReader {
 // Part of the server's bounded memory for transfers, to which it returns with its last owner.
 using TransferBuffer = std::shared_ptr<char[]>;  // NOLINT(modernize-avoid-c-arrays)
 
-using PageImage = std::shared_ptr<const char[]>;  // NOLINT(modernize-avoid-c-arrays)
-
 // `offset` plus `length` is at most the page size.
 struct PageExtent {
   RemotePage page;
@@ -215,26 +213,6 @@ class PageTransfer {
   // Stores the extents consecutively in `buffer`. There is at least one, and they can be in any pages of any
   // lenders. Succeeds only if all were read.
   virtual void start_read(std::vector<PageExtent> extents, TransferBuffer buffer, Callback on_complete) = 0;
-
-  // For callers that have no buffer yet. Each returns false, and never calls back, if it gets none.
-  bool try_write(const RemotePage& page, uint32_t offset, std::span<const char> image, Callback on_complete) {
-    const auto length = static_cast<uint32_t>(image.size());
-    TransferBuffer buffer = try_reserve_buffer(length);
-    if (!buffer) return false;
-    std::memcpy(buffer.get(), image.data(), length);
-    start_write({page, offset, length}, std::move(buffer), std::move(on_complete));
-    return true;
-  }
-  bool try_read(const RemotePage& page, uint32_t offset, uint32_t length,
-                std::function<void(PageImage image)> on_complete) {
-    TransferBuffer buffer = try_reserve_buffer(length);
-    if (!buffer) return false;
-    start_read({{page, offset, length}}, buffer,
-               [buffer, report = std::move(on_complete)](bool has_succeeded) {
-                 report(has_succeeded ? buffer : nullptr);
-               });
-    return true;
-  }
 };
 
 }  // namespace memtide
