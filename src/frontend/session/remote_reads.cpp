@@ -13,6 +13,9 @@ using State = SessionCall::State;
 // malloc keeps freed memory for the same thread, so each worker would keep the largest value that it has
 // read.
 constexpr size_t kMinTrimmedBytes = 4 * kMiB;
+// Each round costs system calls here and at its lenders, so a steady stream of requests shares about this
+// many in a round trip. A request then waits an eighth of one on average.
+constexpr int kRoundsPerRoundTrip = 4;
 
 // Extends the batch to at most `max_size` requests, while those from `first_index` on need at most
 // `max_bytes` of remote items. The first that needs any may exceed that. Returns the index after them.
@@ -62,6 +65,7 @@ void RemoteReads::start_round(SessionCall& call, CacheAccess& access, size_t bat
   if (!rounds_.empty() && rounds_.front().first_index <= request_index) {
     prefetched_bytes_ -= rounds_.front().state.get_byte_count();
     state_.adopt_remote_reads(rounds_.front().state, call.now);
+    awaited_start_time_ = rounds_.front().start_time;
     rounds_.pop_front();
     awaited_item_bytes_ = item_bytes;
     if (!state_.has_pending_reads()) call.progress.state = State::kYielded;
@@ -77,7 +81,7 @@ void RemoteReads::start_round(SessionCall& call, CacheAccess& access, size_t bat
   if (!reserve_round(call, byte_count)) return;
   awaited_item_bytes_ = item_bytes;
   covered_end_index_ = std::max(covered_end_index_, request_index + end_index - batch_index);
-  has_unscanned_input_ = end_index < batch.size() || end_index == max_size;
+  has_unscanned_input_ = is_last_round_full_ = end_index < batch.size() || end_index == max_size;
   access.start_remote_reads(batch.get_operations().subspan(batch_index, end_index - batch_index), SIZE_MAX,
                             call.context.page_reader, [this] { on_complete_(); });
   call.progress.work_bytes += state_.get_byte_count();
@@ -92,6 +96,14 @@ void RemoteReads::start_value_round(SessionCall& call, CacheAccess& access, Chai
   access.start_value_read(chain, needs_all ? 0 : offset, needs_all ? SIZE_MAX : byte_count,
                           call.context.page_reader, [this] { on_complete_(); });
   call.progress.work_bytes += state_.get_byte_count();
+}
+
+// After a drop, the client would stall on further items too. No timer ends the interval between rounds: the
+// next request or completion does.
+bool RemoteReads::may_prefetch(TimePoint now) const {
+  return !has_dropped_items_ && get_byte_count() < kMaxBytes &&
+         (is_last_round_full_ || rounds_.size() < 2 ||
+          now >= rounds_.back().start_time + (round_time_ / kRoundsPerRoundTrip));
 }
 
 bool RemoteReads::prefetch_items(SessionCall& call, const DecoderState& decoder, uint64_t request_index) {
@@ -117,7 +129,9 @@ bool RemoteReads::prefetch_items(SessionCall& call, const DecoderState& decoder,
     return false;
   round.first_index = position.request_index;
   round.end_index = covered_end_index_ = position.request_index + request_count;
-  has_unscanned_input_ = request_count < batch.size() || request_count == RequestBatch::kCapacity;
+  round.start_time = call.now;
+  has_unscanned_input_ = is_last_round_full_ =
+      request_count < batch.size() || request_count == RequestBatch::kCapacity;
   end.request_index = round.end_index;
   if (request_count == batch.size()) position = end;
   if (byte_count == 0) return has_unscanned_input_;
@@ -168,6 +182,7 @@ bool RemoteReads::reserve_round(SessionCall& call, size_t byte_count) {
     call.progress.state = State::kYielded;
     return false;
   }
+  awaited_start_time_ = call.now;
   // A connection that waits holds nothing, so waits cannot deadlock.
   const bool keeps_items = has_started_item() || !rounds_.empty();
   if ((keeps_items && reservation_.get_byte_count() > 0 && !reservation_.is_requested()) ||

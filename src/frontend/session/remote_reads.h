@@ -31,11 +31,13 @@ class RemoteReads {
   // start. Returns true if a further call may start another.
   bool prefetch_items(SessionCall& call, const DecoderState& decoder, uint64_t request_index);
   bool has_unscanned_input() const { return has_unscanned_input_; }
-  // False once the client has stalled on too many items, since further ones would be dropped too.
-  bool may_prefetch() const { return !has_dropped_items_ && get_byte_count() < kMaxBytes; }
+  bool may_prefetch(TimePoint now) const;
 
   void record_input() { has_unscanned_input_ = true; }
   void restart_scan() { scan_.restart(); }
+  void start_call(TimePoint now) {
+    if (is_awaited_) round_time_ = now - awaited_start_time_;
+  }
   // The next request has started a round.
   bool has_started_item() const { return awaited_item_bytes_ > 0; }
   void finish_item() { awaited_item_bytes_ = 0; }
@@ -56,6 +58,7 @@ class RemoteReads {
     AccessState state;
     uint64_t first_index = 0;  // Of the requests that it covers.
     uint64_t end_index = 0;
+    TimePoint start_time;
   };
 
   size_t get_byte_count() const { return state_.get_byte_count() + prefetched_bytes_; }
@@ -75,7 +78,10 @@ class RemoteReads {
   InputScan scan_;
   uint64_t covered_end_index_ = 0;  // No earlier request needs a prefetch.
   size_t awaited_item_bytes_ = 0;   // Of the next request, once its reads have started.
+  TimePoint awaited_start_time_;    // Of the round that `state_` has.
+  Duration round_time_{};           // Of the last one that the connection has waited for.
   bool is_awaited_ = false;
+  bool is_last_round_full_ = false;
   bool has_unscanned_input_ = false;
   bool has_dropped_items_ = false;
 };

@@ -39,6 +39,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   Call call{*context_, channel_, input, output, now, unix_now, limits};
   if (fill_wait_) fill_wait_->has_new_filler = fill_client_.end_wait() && !fill_wait_->has_been_extended;
   sequencer_.end_wait();
+  remote_reads_.start_call(now);
   const BacklogMonitor::QueueState queue = get_queue_state(now);
   access_state_.set_shedding(backlog_monitor_.check_shedding(queue, remote_reads_.has_started_item()));
   const Duration lender_wait_time = access_state_.get_lender_wait_time();
@@ -71,7 +72,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
 
 // Once a request is late, the link is the limit, and BacklogMonitor must see the queue.
 bool Session::may_prefetch(TimePoint now) const {
-  return remote_reads_.may_prefetch() && !get_queue_state(now).is_late() &&
+  return remote_reads_.may_prefetch(now) && !get_queue_state(now).is_late() &&
          !backlog_monitor_.is_overloaded(now) && !access_state_.has_waited_for_lender();
 }
 
