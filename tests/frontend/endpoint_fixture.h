@@ -63,6 +63,8 @@ inline uint16_t listen_on_free_port(TenantEndpoint& endpoint) {
 // Two tenants on one worker.
 class EndpointTest : public testing::Test {
  protected:
+  ~EndpointTest() override { gate_.is_open = true; }
+
   void store_remote_item() {
     TestClient(harness_).set("remote", "r");
     demote_all_items(harness_);

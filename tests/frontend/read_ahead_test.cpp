@@ -23,7 +23,6 @@ std::string make_quiet_gets(int count) {
 class ReadAheadTest : public EndpointTest {
  protected:
   ReadAheadTest() { store_remote_item(); }
-  ~ReadAheadTest() override { gate_.is_open = true; }
 
   // The next requests of `client` wait until the gate opens.
   void suspend_client(const TcpClient& client) {

@@ -63,7 +63,7 @@ TEST(RemoteRoundTest, DeferredRoundStaysWithinItsReservation) {
 
 class BufferBudgetTest : public testing::Test {
  protected:
-  static constexpr size_t kHalf = 2 * kMiB;  // Of a level's share.
+  static constexpr size_t kHalf = kMiB / 2;  // Of a level's share.
 
   BufferBudgetTest() {
     budget_.set_max_bytes(64 * kMiB);
@@ -72,10 +72,10 @@ class BufferBudgetTest : public testing::Test {
   }
 
   bool request(size_t index, size_t level, size_t byte_count) {
-    return reservations_[index].request(budget_.select_remote_pool(level, byte_count), byte_count);
+    return reservations_[index].request(budget_.select_remote_pool(0, level, byte_count), byte_count);
   }
 
-  BufferBudget budget_;
+  BufferBudget budget_{2};
   std::vector<int> grants_;
   std::deque<BufferBudget::Reservation> reservations_;
 };
@@ -94,6 +94,11 @@ TEST_F(BufferBudgetTest, EachLevelGrantsInOrder) {
   EXPECT_EQ(grants_, (std::vector{1, 2}));
   reservations_.clear();
   EXPECT_EQ(budget_.get_used_bytes(), 0);
+}
+
+TEST_F(BufferBudgetTest, EachWorkerHasItsOwnShare) {
+  EXPECT_TRUE(request(0, 0, 2 * kHalf));
+  EXPECT_TRUE(reservations_[1].request(budget_.select_remote_pool(1, 0, kHalf), kHalf));
 }
 
 TEST_F(BufferBudgetTest, NextRoundQueuesBehindTheWaiters) {

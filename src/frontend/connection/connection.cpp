@@ -200,14 +200,12 @@ void Connection::account_buffers() {
 }
 
 void Connection::run_read_ahead_step(TimePoint now) {
-  if (has_prefetch_step_ && !read_ahead_.is_in_round()) {
+  if (has_prefetch_step()) {
     prefetch_items(now);
   } else if (read_ahead_.has_step()) {
     read_ahead_.run_step(now);
-  } else if (has_line_step_) {
-    read_rest_of_line();
   } else {
-    has_prefetch_step_ = false;
+    read_rest_of_line();
   }
   account_buffers();
   jobs_.add_work(kTurnWorkBytes);

@@ -61,7 +61,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool is_runnable() const { return has_read_ahead_step() || can_execute(); }
   // True if the next turn only reads ahead. It executes nothing, and is allowed during any wait.
   bool has_read_ahead_step() const {
-    return (read_ahead_.has_step() || has_prefetch_step_ || has_line_step_) && !can_execute();
+    return (read_ahead_.has_step() || has_prefetch_step() || has_line_step_) && !can_execute();
   }
   void run_read_ahead_step(TimePoint now);
   // Requires is_runnable() and !has_read_ahead_step(). Does about `work_bytes` of work. Returns false if the
@@ -112,6 +112,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
     return state_ != Session::State::kNeedsInput && state_ != Session::State::kYielded &&
            state_ != Session::State::kClosed;
   }
+  bool has_prefetch_step() const { return has_prefetch_step_ && !read_ahead_.is_in_round(); }
   void end_wait();
   bool can_execute() const;
   // What buffers may still take of that part of `max_buffered`. Memory is scarce without any of a quarter.

@@ -1,6 +1,7 @@
 #include "frontend/scheduling/buffer_budget.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/arithmetic.h"
 
@@ -14,7 +15,7 @@ bool BufferBudget::Reservation::request(Pool pool, size_t byte_count) {
     if (!budget_.pools_[pool].has_waiters && budget_.try_add_bytes(pool, byte_count, /*may_exceed=*/true))
       return true;
   }
-  const std::scoped_lock lock(budget_.mutex_);
+  const std::scoped_lock lock(budget_.pools_[pool_].mutex);
   if (!is_requested_) {
     budget_.pools_[pool].waiters.push_back(*this);
     budget_.pools_[pool].has_waiters = true;
@@ -37,7 +38,7 @@ bool BufferBudget::Reservation::try_replace(Pool pool, size_t byte_count) {
 
 void BufferBudget::Reservation::update_size(size_t byte_count) {
   if (std::exchange(is_requested_, false)) {
-    const std::scoped_lock lock(budget_.mutex_);
+    const std::scoped_lock lock(budget_.pools_[pool_].mutex);
     if (is_linked()) byte_count_ = 0;
     unlink();
     budget_.grant_reservations(pool_);
@@ -48,9 +49,8 @@ void BufferBudget::Reservation::update_size(size_t byte_count) {
 }
 
 void BufferBudget::set_max_bytes(size_t byte_count) {
-  const std::scoped_lock lock(mutex_);
   max_bytes_ = byte_count;
-  for (size_t pool = 0; pool < pools_.size(); ++pool) grant_reservations(static_cast<Pool>(pool));
+  for (size_t pool = 0; pool < pools_.size(); ++pool) release_bytes(static_cast<Pool>(pool), 0);
 }
 
 size_t BufferBudget::get_used_bytes() const {
@@ -64,14 +64,16 @@ size_t BufferBudget::get_free_bytes(size_t limit_bytes, size_t connection_bytes)
                              pools_[kInput].held_bytes + pools_[kReplies].held_bytes);
 }
 
-BufferBudget::Pool BufferBudget::select_remote_pool(size_t level, size_t byte_count) const {
-  return byte_count > get_share_bytes(kRemoteReads) ? kLargeRemoteReads
-                                                    : static_cast<Pool>(kRemoteReads + level);
+BufferBudget::Pool BufferBudget::select_remote_pool(uint32_t worker_index, size_t level,
+                                                    size_t byte_count) const {
+  return byte_count > get_share_bytes(kRemoteReads)
+             ? kLargeRemoteReads
+             : static_cast<Pool>(kRemoteReads + (worker_index * kLevelCount) + level);
 }
 
 size_t BufferBudget::get_share_bytes(Pool pool) const {
-  constexpr std::array<size_t, kRemoteReads + 1> kSixteenths = {8, 12, 4, 1};
-  return max_bytes_ / 16 * kSixteenths[std::min(pool, kRemoteReads)];
+  constexpr std::array<size_t, kRemoteReads> kQuarters = {2, 3, 1};
+  return pool < kRemoteReads ? max_bytes_ / 4 * kQuarters[pool] : std::max<size_t>(max_bytes_ / 64, kMiB);
 }
 
 bool BufferBudget::try_add_bytes(Pool pool, size_t byte_count, bool may_exceed) {
@@ -86,7 +88,7 @@ bool BufferBudget::try_add_bytes(Pool pool, size_t byte_count, bool may_exceed) 
 void BufferBudget::release_bytes(Pool pool, size_t byte_count) {
   pools_[pool].held_bytes -= byte_count;
   if (!pools_[pool].has_waiters) return;
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(pools_[pool].mutex);
   grant_reservations(pool);
 }
 

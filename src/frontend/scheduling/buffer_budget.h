@@ -1,14 +1,14 @@
 // Counts the memory that one tenant's connections hold, and divides `max_buffered` among its pools. Each pool
 // grants reservations in their order while they fit its share, and a larger one when it is the only one.
 //
-// A turn that leaves nothing in a buffer writes nothing here, and only a wait takes the mutex. Thread-safe.
+// A turn that leaves nothing in a buffer writes nothing here, and only a wait takes a mutex. Thread-safe.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <functional>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "config/config.h"
 #include "frontend/scheduling/turn_queue.h"
@@ -17,12 +17,12 @@ namespace memtide {
 
 class BufferBudget {
  public:
-  enum Pool : uint8_t {
+  enum Pool : uint32_t {
     kInput,    // And whatever else a connection keeps between turns.
     kReplies,  // That a socket has not taken. Only their clients can free these two pools.
     kLargeRemoteReads,
-    // One for each level of turn_queue.h, so that small reads never wait for large ones. They also bound the
-    // queue that any other read finds on the link to a lender.
+    // One for each worker and each level of turn_queue.h, so that small reads never wait for large ones. They
+    // also bound the queue that any other read finds on that worker's link to a lender.
     kRemoteReads,
   };
 
@@ -61,13 +61,15 @@ class BufferBudget {
     bool is_requested_ = false;
   };
 
+  explicit BufferBudget(uint32_t worker_count) : pools_(kRemoteReads + (worker_count * kLevelCount)) {}
+
   void set_max_bytes(size_t byte_count);
   size_t get_max_bytes() const { return max_bytes_; }
   size_t get_used_bytes() const;
   // The part of `limit_bytes` that is left beside the input, the replies and `connection_bytes`. The latter
   // count for at most half, so that idle connections never make memory scarce.
   size_t get_free_bytes(size_t limit_bytes, size_t connection_bytes) const;
-  Pool select_remote_pool(size_t level, size_t byte_count) const;
+  Pool select_remote_pool(uint32_t worker_index, size_t level, size_t byte_count) const;
   // True if a reservation waits for clients to send or to read.
   bool has_client_waiters() const { return pools_[kInput].has_waiters || pools_[kReplies].has_waiters; }
 
@@ -75,19 +77,19 @@ class BufferBudget {
   struct alignas(kCacheLineBytes) PoolState {
     std::atomic<size_t> held_bytes{0};
     std::atomic<bool> has_waiters{false};
-    IntrusiveQueue<Reservation> waiters;  // Guarded by the mutex.
+    std::mutex mutex;
+    IntrusiveQueue<Reservation> waiters;
   };
 
   size_t get_share_bytes(Pool pool) const;
   // With `may_exceed`, an empty pool takes any size.
   bool try_add_bytes(Pool pool, size_t byte_count, bool may_exceed);
   void release_bytes(Pool pool, size_t byte_count);
-  // Requires the mutex.
+  // Requires the pool's mutex.
   void grant_reservations(Pool pool);
 
   std::atomic<size_t> max_bytes_{TenantConfig().max_buffered_bytes};
-  std::array<PoolState, kRemoteReads + kLevelCount> pools_;
-  std::mutex mutex_;
+  std::vector<PoolState> pools_;
 };
 
 }  // namespace memtide

@@ -47,6 +47,11 @@ void skip_requests(RequestBatch& batch, InputScan::Position& position, std::stri
   batch.clear();
 }
 
+BufferBudget::Pool select_pool(const SessionCall& call, size_t byte_count) {
+  return call.context.tenant.buffers.select_remote_pool(call.context.worker_index,
+                                                        call.channel.get_level(byte_count), byte_count);
+}
+
 }  // namespace
 
 RemoteReads::RemoteReads(AccessState& state, TenantContext& tenant, std::function<void()> on_complete,
@@ -123,9 +128,7 @@ bool RemoteReads::prefetch_items(SessionCall& call, const DecoderState& decoder,
   const size_t total_bytes = reservation_.get_byte_count() + byte_count;
   // A longer value takes several rounds anyway.
   if (byte_count > 0 && (byte_count > 2 * get_round_bytes(call) ||
-                         !reservation_.try_replace(tenant_.buffers.select_remote_pool(
-                                                       call.channel.get_level(total_bytes), total_bytes),
-                                                   total_bytes)))
+                         !reservation_.try_replace(select_pool(call, total_bytes), total_bytes)))
     return false;
   round.first_index = position.request_index;
   round.end_index = covered_end_index_ = position.request_index + request_count;
@@ -186,8 +189,7 @@ bool RemoteReads::reserve_round(SessionCall& call, size_t byte_count) {
   // A connection that waits holds nothing, so waits cannot deadlock.
   const bool keeps_items = has_started_item() || !rounds_.empty();
   if ((keeps_items && reservation_.get_byte_count() > 0 && !reservation_.is_requested()) ||
-      reservation_.request(tenant_.buffers.select_remote_pool(call.channel.get_level(byte_count), byte_count),
-                           byte_count))
+      reservation_.request(select_pool(call, byte_count), byte_count))
     return true;
   drop_items();
   call.progress.state = State::kAwaitsMemory;

@@ -7,7 +7,10 @@ namespace memtide {
 
 TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worker_count,
                              uint32_t bytes_per_page)
-    : cache(std::move(tenant_cache)), page_bytes(bytes_per_page), worker_counters(worker_count) {}
+    : cache(std::move(tenant_cache)),
+      page_bytes(bytes_per_page),
+      worker_counters(worker_count),
+      buffers(worker_count) {}
 
 uint64_t TenantContext::count_open_connections() const {
   uint64_t connection_count = 0;
