@@ -116,7 +116,7 @@ LostItems count_tenant_losses(const json& before, const json& after, const json&
                                sum_losses(before, tenant_name, key, includes_lender));
   };
   // A tenant evicts for other reasons too, so evictions count only if it has found no replacement.
-  const uint64_t evicted_count =
+  const auto evicted_count =
       subtract_saturating<uint64_t>(new_tenant->at("evicted_items"), old_tenant->at("evicted_items"));
   return {.recalled_count = get_increase("recalled_items", false),
           .evicted_count = get_increase("unreplaced_pages", false) > 0 ? evicted_count : 0,

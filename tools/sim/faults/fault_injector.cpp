@@ -173,6 +173,14 @@ void FaultInjector::reload_server(size_t server) {
   fleet_.reload_server(server, std::move(settings));
 }
 
+void FaultInjector::limit_drain(size_t server, Duration notice) {
+  if (ServerProcess* process = fleet_.get_process(server)) {
+    process->run_step([notice](Tracker& tracker, TimePoint now) {
+      if (tracker.get_status(now).is_draining) tracker.start_drain(notice, now);
+    });
+  }
+}
+
 void FaultInjector::run_operator_command(size_t server) {
   fleet_.get_process(server)->run_step([&](Tracker& tracker, TimePoint now) {
     const uint32_t command = random_.draw_integer(0, 2);
@@ -181,7 +189,11 @@ void FaultInjector::run_operator_command(size_t server) {
       tracker.stop_drain(now);
     } else if (command == 0) {
       record_fault("drain", server);
-      tracker.start_drain(random_.draw_boolean(0.2) ? 0s : random_.draw_duration({}, kMaxDrainNotice), now);
+      const Duration notice = random_.draw_boolean(0.2) ? 0s : random_.draw_duration({}, kMaxDrainNotice);
+      if (notice.count() % 3 != 1) return tracker.start_drain(notice, now);
+      // It can last longer than the run, so it gets its notice when the faults end.
+      tracker.start_open_ended_drain(now);
+      healing_actions_.emplace_back([this, server, notice] { limit_drain(server, notice); });
     } else if (command == 1) {
       record_fault("recall", server);
       tracker.recall_lent_pages(kUnlimitedPages, now);

@@ -36,6 +36,7 @@ class FaultInjector {
   void start_stopped_server(size_t server);
   void lose_seeds();
   void reload_server(size_t server);
+  void limit_drain(size_t server, Duration notice);
   void run_operator_command(size_t server);
   void report_lender_event(size_t server);
 
