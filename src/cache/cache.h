@@ -16,7 +16,7 @@
 #include "base/types.h"
 #include "base/waiter_list.h"
 #include "cache/access/copy_lock.h"
-#include "cache/store/cache_options.h"
+#include "cache/log/cache_options.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
 

@@ -126,6 +126,7 @@ def test_outage_within_the_term_loses_only_evicted_items(tmp_path, inject, secon
         statistics = borrower.connect("carts").stats()
         assert borrower.get_metric("lost_pages_total") == 0
     counts = history.get_window().counts
+    # The checker assumes that a touch with noreply finds an item that may have expired, and then counts a loss.
     tolerance = counts["operations"] // 1000
     assert counts["lost_items"] <= statistics[b"evictions"] + tolerance
     assert counts["phantom_items"] <= tolerance

@@ -19,9 +19,9 @@
 #include <vector>
 
 #include "cache/codec/record_sealer.h"
+#include "cache/log/cache_options.h"
 #include "cache/log/log.h"
 #include "cache/remote/leased_pages.h"
-#include "cache/store/cache_options.h"
 
 namespace memtide {
 

@@ -39,7 +39,7 @@ struct ItemState {
 struct AnomalyCounts {
   // Unexpired items that the server has evicted or lost.
   uint32_t lost_items = 0;
-  // Replies that report a removed item as present, since a silent lender has another key with its tag.
+  // Refusals of a cas or a large add that report a removed item as present, while a lender is silent.
   uint32_t phantom_items = 0;
   // Like `lost_items`, but found by a command that invalidates the item of a silent lender.
   uint32_t invalidated_items = 0;
