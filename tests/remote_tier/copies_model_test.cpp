@@ -298,6 +298,31 @@ TEST_P(CopiesModelTest, EveryCopyHoldsItsSegmentAndNothingLeaks) {
 INSTANTIATE_TEST_SUITE_P(ThreadsAndSeeds, CopiesModelTest,
                          testing::Combine(testing::Values(1, kMaxThreadCount), testing::Values(1, 2, 3)));
 
+// Nothing guards the old slot's bytes after the move, so they must not be taken for damaged records.
+TEST(JobReadTest, AReadThatAMoveHasOvertakenFails) {
+  Tenant tenant(1);
+  tenant.lease_page(0);
+  const Placement placement{.kind = SegmentKind::kOverflow};
+  ASSERT_TRUE(tenant.log.open_segment(placement, 27));
+  const Reservation space = tenant.log.try_reserve(placement, 27, 27);
+  Record::encode_item(space.address, {.key = "k"}, {});
+  Segment& segment = *space.segment;
+  tenant.log.close_segment(segment);
+  ASSERT_TRUE(tenant.tier.try_start_upload(tenant.tier.try_reserve_upload({}), segment, RecordSealer(), {}));
+  tenant.run_maintenance();
+  ASSERT_TRUE(tenant.tier.try_drop_local_copy(segment, {}));
+  tenant.lease_page(1);
+  tenant.tier.release_remote_pages(1, 1);
+  tenant.run_maintenance();  // Starts the move's read,
+  tenant.run_maintenance();  // and then its write.
+  const SegmentExtent extent{make_handle(segment), 0, 27};
+  const ReadId id = tenant.tier.try_start_read({&extent, 1}, {}).value();
+  tenant.run_maintenance();
+  ASSERT_EQ(tenant.tier.get_status({}).moved_count, 1);
+  tenant.run_maintenance();
+  EXPECT_EQ(tenant.reads.at(id), nullptr);
+}
+
 // Each upload needs most of a slot for its directory, and the clients have taken all that they may.
 TEST(DirectoryReserveTest, UploadsContinueWithoutAFreeSlot) {
   Tenant tenant(1);

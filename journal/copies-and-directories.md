@@ -1,0 +1,66 @@
+# Segments have copies, and remote records have a directory
+
+## Problem
+
+At `813c450` a segment had one location, and the identity and expiry of a remote item were in its ciphertext. Measured with 4 GiB local,
+22 GiB borrowed and 200 B values:
+
+| Event | Result | Cause |
+| --- | --- | --- |
+| A drain of an 8 GiB lender | 85 to 125 MiB/s, and 6.2 million items lost | Each record was read back, decrypted, indexed again, encrypted and uploaded |
+| A recall of 26 MiB each second | Sets fell from 400,000/s to 2,000/s | Each dropped segment swept the whole index |
+| The count that `recall` printed | 17 million of 33 | It was read while the sweep was counting |
+
+## Decisions
+
+These options were argued, not built.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Access to a directory | Short calls under the segment's mutex, which return values | Lock-free views: a move then needs a free slot and a grace period, and races with `touch`. The lock is small beside a remote read. |
+| Allocation | Contiguous, in the emptiest metadata slot, which is compacted in place | A log of directories needs a spare slot to compact. Fixed blocks need a table on the heap for each segment. |
+| No deadlock | One free slot is hidden from all other allocations, unless a metadata slot has space for any directory | Building the directory when the local copy is dropped: that must take constant time. |
+| The limit of 3/4 | It lowers the count of free leased slots, so the planner sees a full remote tier | A failing allocation would strand segments that are staged already |
+| 76 bits | The index's XXH3-64, and 12 bits of a second hash | XXH3-128 for the index costs every local get |
+| Which lender | Chosen after the encryption, among those with space in their windows | A slot chosen at the reservation can be at a lender that has stopped meanwhile |
+| Lost items | A count of entries in each overflow segment, and a flag in each chain | The bitmap misses the deaths before the upload. The removal of the entries takes seconds. |
+
+A directory takes at most 60% of a slot, and its upload frees a whole one, which restores the reserve first. So each upload makes the next possible.
+
+A move changes no entry, so a read can reach a slot that has been reused or returned. Its failure would have invalidated the item as damaged or fenced.
+Each segment has a version of its copies, and a read that fails under an earlier version is repeated.
+
+## What failed
+
+- **A permanent reserve** cost a borrower of large values a second slot, which put it under 95% of its capacity. It now lapses while a metadata slot has the space.
+- **The reserve began at the first maintenance step.** Writers had taken the slot by then, and the cleaner evicted one item for lack of a spare one. It begins with the first leased page.
+- **A local release ignored the directories.** In the model test, a tenant shrank until the chunks of one value evicted each other, and `add` was refused for an absent key.
+  The limit now applies to the pages that stay, and leaves 12 slots.
+- **Pure pulling starved moves.** A saturating writer's uploads took each opening of the window: 4 pages moved while 50 were written. The kind with fewer transfers in flight may now exceed the window.
+- **Pure pulling spread each chain over all lenders.** The loss of one of two left 18 of 200 large values, where runs leave over 70. A run of chunks now outranks the window, unless its link is the limit.
+- A wrong guess: that releasing the latest deadlines first had cost a full tenant 184 of its newest 7,500 items. The other order lost the same number. It was the directories' three pages.
+
+## Costs
+
+- A remote item takes 28 bytes at home instead of 12. Borrowing 16 times the local size needs records of about 700 bytes instead of 400.
+- A move is not verified, so a bit that flips on the way and passes TCP's checksum costs its record. A read-back was repeated.
+
+## Measured on real processes
+
+RESULTS
+
+## Tests that were replaced
+
+| Test | Replacement |
+| --- | --- |
+| `RemoteTierTest.UploadsPreferALenderThatIsNotCongested` | `ALenderWithASlowLinkTakesFewSegments`: a slow link instead of a flag, the same hits, and no wait |
+| `RemoteTierTest.ADamagedReadBackIsRepeated` | `DamageDuringAMoveLosesOnlyTheDamagedRecords`. **Weaker:** up to 25 of 6,000 items miss with 3% of the reads damaged, where none did. |
+| `RemoteTierTest.ATenantBorrowsSixteenTimesItsSize` | Values of 688 bytes instead of 560 |
+| `ItemsThatAreBeingReadStayLocal`, `AFullTenantReleasesItsOldestPagesWithoutMovingTheirItems` | The same bounds, with 10 and 3 more local pages for the directories |
+| `LaggingLenderTest.EitherCopyOfARepeatedUploadCanFinishOrFail`, `UploadsToASilentLenderAreRepeatedAtAnother` | The link fails a stalled upload after 50 ms, as the transport does. The repetition sends at least, and not exactly, the same bytes. |
+| `LaggingLenderTest.AThrottledEvacuationWithWritersKeepsTheBandwidthDelayProductInFlight` | None: the link's window decides |
+| `RecordExpiriesTest.BeyondTheMemoryBoundAddStoresAfterALongOutage` | `RemoteExpiryTest.AddKnowsEveryExpiryDuringAnOutage`, which is stricter |
+| The mutation of `max_stored_bytes` | One of a record's length in the directory |
+
+`tests/remote_tier` compares directories and copies with models, on one thread and on four. Each of the seven new mutations makes it fail. The version check of a
+job's read was not detected at first, because the fake network delivers in order, and got a test of its own.
