@@ -38,6 +38,8 @@ Each segment has a version of its copies, and a read that fails under an earlier
   The limit now applies to the pages that stay, and leaves 12 slots.
 - **Pure pulling starved moves.** A saturating writer's uploads took each opening of the window: 4 pages moved while 50 were written. The kind with fewer transfers in flight may now exceed the window.
 - **Pure pulling spread each chain over all lenders.** The loss of one of two left 18 of 200 large values, where runs leave over 70. A run of chunks now outranks the window, unless its link is the limit.
+- **The index grew for leased pages that the directories could not cover.** Its headroom counted against the limit, which evicted 3.7 million of 110 million items beside idle
+  memory, half of them when a drain bought its replacements. It now makes no space ahead beyond the items with which the metadata reaches its limit.
 - A wrong guess: that releasing the latest deadlines first had cost a full tenant 184 of its newest 7,500 items. The other order lost the same number. It was the directories' three pages.
 
 ## Costs
@@ -47,7 +49,19 @@ Each segment has a version of its copies, and a read that fails under an earlier
 
 ## Measured on real processes
 
-RESULTS
+A borrower with 3 workers and five lenders of 8 GiB, on loopback on a quiet host of 32 cores, under 5,000 gets and 2,000 sets a second. A drain's time
+is that of the command. The full size is 4 GiB local and 110 million values of 200 B.
+
+| Case | Result |
+| --- | --- |
+| Full size: fill | 51 s, where 150 MiB/s would take 150 s. 2.0 million items evicted for the index's headroom. |
+| Full size: drain of 8,137 MiB | 4.8 s, or 1.8 GB/s. 1.7 million items evicted for the same reason. |
+| Full size: SIGTERM of a lender; its owner fills at 500 MB/s | 3.4 s and no item lost; none lost |
+| Full size: immediate recall of 8 GiB | 35.4 million items, counted at once. No get or set took over 4.4 ms. |
+| 1 GiB local, 1,000 B values: drain, two runs | 3.6 s for 7,930 and 7,993 MiB, or 2.3 GB/s, and no item lost |
+
+The borrower's two transfer threads take 1.5 cores in a drain, and maintenance 0.17. On 5 CPUs of a busy host it reached 1.1 to 1.35 GB/s. Neither a fixed window of
+4 MiB nor four transfers for each lender changed that, and most of the borrower's profile is the kernel's copies.
 
 ## Tests that were replaced
 

@@ -21,8 +21,7 @@ constexpr uint64_t kBytesPerSlot = sizeof(Segment) + 160;
 constexpr uint64_t kMinUnchargedBytes = 8 * kMiB;
 constexpr uint64_t kOwnBytesPerUnchargedByte = 100;
 
-// The index entry, and the directory's with its dead bit and its share of the free space.
-constexpr double kHomeBytesPerRemoteItem = kIndexBytesPerEntry + RecordDirectories::kBytesPerRecord + 1;
+constexpr double kHomeBytesPerRemoteItem = kIndexBytesPerEntry + RecordDirectories::kSlotBytesPerRecord;
 constexpr double kMinRemotePagesPerLocalPage = 0.5;
 
 constexpr uint64_t kMaxEvictionsPerStep = 256;

@@ -112,6 +112,14 @@ TEST_F(RecallTest, ARewrittenKeySurvivesTheRemovalOfItsLostRecord) {
   }
 }
 
+// The entries and the directories of these items need 70% of the local pages.
+TEST(DirectoryLimitTest, TheIndexDoesNotGrowForLeasedPagesThatDirectoriesCannotCover) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 256, .remote_pages = 3000});
+  TestClient client(harness);
+  store_range(client, 0, 400'000, 200);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
 TEST(DirectoryLimitTest, SmallItemsFillAtMostThreeQuartersOfTheLocalPagesWithMetadata) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
   TestClient client(harness);

@@ -60,6 +60,8 @@ struct DirectoryRecord {
 class RecordDirectories {
  public:
   static constexpr uint32_t kBytesPerRecord = 16;
+  // With its dead bit, and its share of the free space in the metadata slots.
+  static constexpr double kSlotBytesPerRecord = 17.5;
 
   // Slot n is at `base` + n * `slot_bytes`.
   RecordDirectories(char* base, uint32_t slot_bytes) : base_(base), slot_bytes_(slot_bytes) {}

@@ -1,6 +1,7 @@
 #include "cache/maintainer/index_maintainer.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -9,6 +10,19 @@ namespace memtide {
 namespace {
 
 constexpr Duration kMaxGrowthWait = std::chrono::milliseconds(200);
+
+// The items with which a borrower's metadata reaches its limit. Those in the other local slots need no
+// directory.
+double estimate_max_entry_count(const ItemStore& store, const MaintenanceConditions& conditions) {
+  if (conditions.capacity_count <= conditions.local_count) return std::numeric_limits<double>::infinity();
+  const double local_bytes = static_cast<double>(conditions.local_count) * store.get_geometry().segment_bytes;
+  const double local_item_count = (1 - Log::kMaxMetadataShare) * local_bytes *
+                                  static_cast<double>(store.get_entry_count()) /
+                                  static_cast<double>(store.get_live_bytes() + 1);
+  constexpr double kDirectoryBytes = RecordDirectories::kSlotBytesPerRecord;
+  return ((Log::kMaxMetadataShare * local_bytes) + (kDirectoryBytes * local_item_count)) /
+         (kIndexBytesPerEntry + kDirectoryBytes);
+}
 
 }  // namespace
 
@@ -61,6 +75,7 @@ MaintenanceStatus IndexMaintainer::start_due_resize(const MaintenanceConditions&
       conditions, {.epoch = store_.get_clock().get_time().epoch,
                    .entry_count = static_cast<double>(store_.get_entry_count()),
                    .max_block_count = max_block_count_,
+                   .max_entry_count = estimate_max_entry_count(store_, conditions),
                    .has_full_shard = index.take_crowded_flag() || has_failed_insertion});
   if (is_idle_) return MaintenanceStatus::kIdle;
   index.start_resize(sizer_.get_block_count());

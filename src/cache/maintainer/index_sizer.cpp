@@ -35,20 +35,23 @@ double get_fill_factor(double capacity_count, double used_count) {
 bool IndexSizer::update_block_count(const MaintenanceConditions& conditions, const IndexState& index) {
   track_growth(conditions, index);
   const double entry_count = index.entry_count;
-  const double fill_factor = get_fill_factor(
-      conditions.capacity_count, subtract_saturating(conditions.capacity_count, conditions.free_count));
+  const double max_factor = get_fill_factor(index.max_entry_count, entry_count);
+  const double fill_factor = std::min(
+      max_factor, get_fill_factor(conditions.capacity_count,
+                                  subtract_saturating(conditions.capacity_count, conditions.free_count)));
   const auto has_space = [&](double factor) {
     return geometry_.get_required_block_count(entry_count * factor) <= block_count_;
   };
   const double lookahead = headroom_ > kMinHeadroom ? 1 + (kLookaheadPerHeadroom * headroom_) : 1;
-  const bool has_lookahead = has_space(std::min(fill_factor * lookahead, kMaxLookahead));
+  const bool has_lookahead = has_space(std::min({fill_factor * lookahead, kMaxLookahead, max_factor}));
   base_entry_count_ = has_lookahead ? entry_count : std::min(base_entry_count_, entry_count);
   if (index.has_full_shard) overflow_ = {block_count_, entry_count};
   const bool grows =
       index.has_full_shard || !has_space(1) || entry_count > base_entry_count_ * kMinEntryGrowth;
-  const uint32_t block_count = std::min(grows ? choose_larger_count(conditions, entry_count, fill_factor)
-                                              : choose_smaller_count(conditions, entry_count, fill_factor),
-                                        index.max_block_count);
+  const uint32_t block_count =
+      std::min(grows ? choose_larger_count(conditions, entry_count, fill_factor, max_factor)
+                     : choose_smaller_count(conditions, entry_count, fill_factor),
+               index.max_block_count);
   if (block_count < block_count_) peak_.entry_count = entry_count;
   return block_count != std::exchange(block_count_, block_count);
 }
@@ -68,10 +71,11 @@ void IndexSizer::track_growth(const MaintenanceConditions& conditions, const Ind
 }
 
 uint32_t IndexSizer::choose_larger_count(const MaintenanceConditions& conditions, double entry_count,
-                                         double fill_factor) {
+                                         double fill_factor, double max_factor) {
   headroom_ =
       fill_factor < kMaxLookahead ? std::clamp(3 * headroom_, kMinHeadroom, kMaxHeadroom) : kMinHeadroom;
-  double factor = std::min(kMaxGrowthFactor, fill_factor * (1 + headroom_));
+  double factor =
+      std::min({kMaxGrowthFactor, fill_factor * (1 + headroom_), std::max(max_factor, 1 + kMinHeadroom)});
   // The headroom must not take the space of items that fit the tenant's size.
   if (!conditions.is_evicting && conditions.capacity_count <= size_count_) {
     const double size_factor =

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include "cache/eviction/access_event.h"
 #include "cache/index/index.h"
@@ -17,6 +18,8 @@ class IndexSizer {
     eviction::EvictionEpoch epoch = 0;
     double entry_count = 0;
     uint32_t max_block_count = 0;
+    // No space is made ahead for more: it would be taken from the directories of remote items.
+    double max_entry_count = std::numeric_limits<double>::infinity();
     bool has_full_shard = false;  // Or an almost full one.
   };
 
@@ -49,7 +52,7 @@ class IndexSizer {
   void track_growth(const MaintenanceConditions& conditions, const IndexState& index);
   // `fill_factor` is how many times the present entries the tenant holds once its free pages have filled.
   uint32_t choose_larger_count(const MaintenanceConditions& conditions, double entry_count,
-                               double fill_factor);
+                               double fill_factor, double max_factor);
   uint32_t choose_smaller_count(const MaintenanceConditions& conditions, double entry_count,
                                 double fill_factor) const;
   // The next larger size that is worth a resize.
