@@ -151,11 +151,21 @@ def test_stalled_handshakes_are_bounded_and_closed(start_tls_server, authority):
     observer = TextConnection(endpoint, tls=context)
     idle_bytes = observer.get_statistic("memtide_buffered_bytes")
     assert idle_bytes > 10_000
-    stalled = [ManualTlsClient(endpoint, context) for _ in range(60)]
-    for index, client in enumerate(stalled):
-        client.socket.sendall(client.make_hello()[:[0, 20, None][index % 3]])
-    wait_until(lambda: observer.get_statistic("memtide_buffered_bytes") > 61 * idle_bytes + 900_000, "full memory")
-    assert observer.get_statistic("memtide_buffered_bytes") < 61 * idle_bytes + 1_100_000
+    stalled = []
+
+    def add_clients(client_count, hello_bytes):
+        for _ in range(client_count):
+            stalled.append(ManualTlsClient(endpoint, context))
+            stalled[-1].socket.sendall(stalled[-1].make_hello()[:hello_bytes])
+
+    def get_handshake_bytes():
+        return observer.get_statistic("memtide_buffered_bytes") - (1 + len(stalled)) * idle_bytes
+
+    for client_count, hello_bytes in [(10, 0), (10, 20), (16, None)]:
+        add_clients(client_count, hello_bytes)
+    wait_until(lambda: get_handshake_bytes() >= 2**20, "a quarter of max_buffered")
+    add_clients(10, None)
+    assert max(get_handshake_bytes() for _ in range(100)) < 2**20 + 2**16
     assert TextConnection(endpoint, tls=context).send_request(b"mn\r\n") == b"MN"
     for client in stalled:
         read_until_closed(client.socket)
