@@ -272,18 +272,27 @@ TEST_F(EndpointTest, StalledLongLinesHoldNoMemoryAndDelayNoOtherLine) {
 // The stalled uploads take more than half of max_buffered, and less than all of it.
 TEST_F(EndpointTest, StalledClientsAreClosedOnlyWhileAnotherWaitsForMemory) {
   TestClient(large_harness_).set(fmt::format("{:0199}", 0), std::string(1000, 'v'));
+  TestClient(large_harness_).set("k", std::string(4000, 'v'));
   std::deque<TcpClient> stalled;
   for (int index = 0; index < 330; ++index)
     stalled.emplace_back(large_port_).send_bytes("ms upload 8000\r\n" + std::string(7000, 'v'));
   ASSERT_TRUE(wait_until([&] { return large_endpoint_->get_counters().buffered_bytes > 330 * 7000; }));
   config_.max_buffered_bytes = 4 * kMiB;
   large_endpoint_->update_config(config_);
+  const TimePoint start_time = Clock::now();
+  const TcpClient reader(large_port_);  // The server sees a slow client's reads only every few seconds.
+  std::string request = "get";
+  for (int index = 0; index < 3000; ++index) request += " k";
+  reader.send_bytes(request + "\r\n");
   std::this_thread::sleep_for(milliseconds(1300));
   EXPECT_EQ(large_endpoint_->get_counters().evicted_connections, 0);
   const TcpClient sender(large_port_);
   const std::jthread thread([&] { sender.send_bytes(make_long_line(40'000, /*key_step=*/0)); });
   EXPECT_EQ(stalled.front().receive_until_closed(), "");
+  std::this_thread::sleep_for(milliseconds(600));
   sender.shut_down_sending();
+  const bool is_complete = reader.receive_until("END\r\n").ends_with("END\r\n");
+  EXPECT_TRUE(is_complete || Clock::now() - start_time >= std::chrono::seconds(6));
 }
 
 // Stalled uploads keep three quarters of max_buffered full.

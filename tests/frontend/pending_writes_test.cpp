@@ -132,18 +132,24 @@ struct ModelConnection {
     std::vector<PendingWrites::Write> writes;
     registered_end = std::max(registered_end, executed_count);
     for (; count > 0 && registered_end < hashes.size(); --count, ++registered_end) {
-      if (hashes[registered_end] != 0) writes.push_back({hashes[registered_end], registered_end});
+      if (hashes[registered_end] != 0)
+        writes.push_back({hashes[registered_end], registered_end, true, is_set(registered_end)});
     }
     client.add_writes(writes, {.rank = rank, .has_peer_closed = true});
   }
 
+  bool is_set(size_t index) const { return hashes[index] % 2 != 0 && index % 4 != 0; }
   bool is_runnable() const { return !is_waiting && executed_count < hashes.size(); }
 
   void run_request() {
     client.end_wait();
     const uint64_t hash = hashes[executed_count];
-    is_waiting =
-        hash == 0 ? !client.admit_flush() : client.admit_write(hash, executed_count, {}) == Admission::kWait;
+    const Admission admission = hash == 0
+                                    ? Admission::kExecute
+                                    : client.admit_write(hash, executed_count, {}, is_set(executed_count));
+    if (admission == Admission::kSupersede)
+      client.finish_superseding_write(hash, executed_count, {}, /*has_stored=*/true);
+    is_waiting = hash == 0 ? !client.admit_flush() : admission == Admission::kWait;
     if (!is_waiting) client.remove_writes(++executed_count);
   }
 

@@ -121,14 +121,13 @@ TEST_F(BufferBudgetTest, ValuesBeyondTheShareAreReadInTurnAndDelayNoSmallRead) {
   EXPECT_FALSE(request(1, 1, 8 * kMiB));
   EXPECT_FALSE(request(2, 1, 8 * kMiB));
   EXPECT_TRUE(request(3, 0, kMiB));
-  EXPECT_FALSE(budget_.has_client_waiters());
   reservations_[0].resize(0);
   EXPECT_EQ(grants_, (std::vector{1, 2}));
 }
 
 TEST_F(BufferBudgetTest, ThreadsNeitherExceedAShareNorLoseAWakeup) {
   std::atomic<int> holder_count{0};
-  std::vector<std::jthread> threads;
+  std::deque<std::jthread> threads;
   for (int index = 0; index < 4; ++index) {
     threads.emplace_back([&] {
       std::promise<void> grant;

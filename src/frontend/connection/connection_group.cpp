@@ -192,27 +192,24 @@ void ConnectionGroup::close_connections_if(const std::function<bool(Entry&)>& pr
 
 void ConnectionGroup::close_inactive_connections() {
   const TimePoint now = Clock::now();
-  const auto is_inactive = [now](Entry& entry, Duration timeout) {
-    return entry.connection.is_waiting_for_client() && entry.connection.is_inactive_for(timeout, now);
-  };
-  const TenantContext& tenant = context_.tenant;
-  for (auto position = buffering_entries_.begin();
-       position != buffering_entries_.end() &&
-       (tenant.buffers.has_client_waiters() ||
-        tenant.get_buffered_bytes() > tenant.buffers.get_max_bytes());) {
-    Entry& entry = *position++;
-    if (!is_inactive(entry, kStallTimeout)) continue;
-    context_.get_counters().evicted_connections.add(1);
+  const auto close_if_inactive = [&](Entry& entry, Duration timeout, bool awaits_window,
+                                     SingleWriterCounter<uint64_t>& counter) {
+    if (awaits_window && entry.connection.is_replying()) timeout += kWindowReadTime;
+    if (!entry.connection.is_waiting_for_client() || !entry.connection.is_inactive_for(timeout, now)) return;
+    counter.add(1);
     close_connection(entry);
+  };
+  const BufferBudget& budget = context_.tenant.buffers;
+  for (auto position = buffering_entries_.begin(); position != buffering_entries_.end();) {
+    const bool is_full = budget.has_waiters(BufferBudget::kReplies) ||
+                         context_.tenant.get_buffered_bytes() > budget.get_max_bytes();
+    if (!is_full && !budget.has_waiters(BufferBudget::kInput)) break;
+    close_if_inactive(*position++, kStallTimeout, !is_full, context_.get_counters().evicted_connections);
   }
   const std::optional<Duration> idle_timeout = context_.policy->get_config().idle_timeout;
-  if (!idle_timeout) return;
-  close_connections_if([&](Entry& entry) {
-    const bool is_idle = is_inactive(
-        entry, *idle_timeout + (entry.connection.is_replying() ? kWindowReadTime : Duration::zero()));
-    if (is_idle) context_.get_counters().idle_connections.add(1);
-    return is_idle;
-  });
+  for (auto position = entries_.begin(); idle_timeout && position != entries_.end();)
+    close_if_inactive(*position++, *idle_timeout, /*awaits_window=*/true,
+                      context_.get_counters().idle_connections);
 }
 
 void ConnectionGroup::join_round(const std::shared_ptr<const CloseMonitor::Round>& round,

@@ -139,7 +139,7 @@ PendingWrites::Admission PendingWrites::Client::admit_write(uint64_t hash, uint6
   if (has_writes()) {
     queue_->admitted_hash.reset();
     const auto superseded = queue_->superseded_indices.find(hash);
-    if (superseded != queue_->superseded_indices.end() && request_index <= superseded->second)
+    if (is_set && superseded != queue_->superseded_indices.end() && request_index <= superseded->second)
       return Admission::kSkip;
   }
   const auto position = table_.entries_.find(hash);

@@ -70,8 +70,7 @@ class BufferBudget {
   // count for at most half, so that idle connections never make memory scarce.
   size_t get_free_bytes(size_t limit_bytes, size_t connection_bytes) const;
   Pool select_remote_pool(uint32_t worker_index, size_t level, size_t byte_count) const;
-  // True if a reservation waits for clients to send or to read.
-  bool has_client_waiters() const { return pools_[kInput].has_waiters || pools_[kReplies].has_waiters; }
+  bool has_waiters(Pool pool) const { return pools_[pool].has_waiters; }
 
  private:
   struct alignas(kCacheLineBytes) PoolState {

@@ -53,8 +53,8 @@ struct LoadSample {
 
   Duration run_time{};
   Duration demand_time{};  // The workers' time that serves those turns with little queueing.
-  // The worker has a backlog. Or a request has waited for a lender, for space or for buffers, of which each
-  // worker has a share of its own.
+  // The worker has a backlog. Or a request has waited for space, or for a lender, to which each worker has a
+  // link of its own.
   bool needs_all_workers = false;
 };
 
