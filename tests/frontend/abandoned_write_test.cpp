@@ -117,6 +117,8 @@ TEST_F(AbandonedWriteTest, SetSupersedesThePlainSetsInALoadersBacklog) {
   EXPECT_EQ(current_.send_request("ms k 1\r\n2\r\nma k\r\n"), "HD\r\nHD\r\n");
   EXPECT_EQ(finish_requests(late_), "HD\r\nHD\r\nSTORED\r\nVA 1\r\n3\r\n");
   EXPECT_EQ(current_.send_request("mg other v\r\n"), "VA 1\r\n1\r\n");
+  const CacheCounters counters = current_.get_tenant().get_client_counters().cache;
+  EXPECT_EQ(counters[Counter::kStoredItems] - counters[get_removal_counter(Cause::kReplaced)], 2);
 }
 
 TEST_F(AbandonedWriteTest, SetThatArrivesAfterASupersededOneIsStored) {
