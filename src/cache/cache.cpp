@@ -76,12 +76,14 @@ uint64_t Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex>
 }
 
 MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
-  if (std::exchange(lender_check_time_, unix_now) != unix_now && has_lender_waiter_.exchange(false)) {
-    waiters_->notify_waiters();
-  }
-  const MaintenanceStatus status = space_->run_step(now, unix_now);
-  return borrowed_metadata_->evict_excess_chains() ? MaintenanceStatus::kWorking : status;
+  return space_->run_step(now, unix_now, [&] {
+    if (std::exchange(lender_check_time_, unix_now) != unix_now && has_lender_waiter_.exchange(false))
+      waiters_->notify_waiters();
+    return borrowed_metadata_->evict_excess_chains() ? MaintenanceStatus::kWorking : MaintenanceStatus::kIdle;
+  });
 }
+
+uint32_t Cache::get_thread_demand() const { return space_->get_thread_demand(); }
 
 void Cache::add_waiter(std::function<void()> callback) { waiters_->add_waiter(std::move(callback)); }
 

@@ -67,9 +67,11 @@ class Cache {
   // The others, the cheapest to lose first: those whose segments have another copy, and then by deadline.
   std::vector<RemotePage> list_cold_remote_pages(uint32_t max_count_per_lender) const;
 
-  // Does one bounded step of eviction, demotion, page release or index maintenance. One thread at a time
-  // calls it: after request_maintenance, until it returns kIdle, and at least once a second.
+  // Does one bounded step of eviction, demotion, page release or index maintenance. Call it after
+  // request_maintenance, until it returns kIdle, and at least once a second.
   MaintenanceStatus run_maintenance(TimePoint now, UnixSeconds unix_now);
+  // How many threads should call it at once.
+  uint32_t get_thread_demand() const;
   // Call after Status::kWouldBlock. `callback` is called once, on any thread and possibly at once, when a
   // retry may succeed or must fail.
   void add_waiter(std::function<void()> callback);

@@ -52,6 +52,7 @@ class MaintenancePool {
   MaintenancePool(const MaintenancePool&) = delete;
   MaintenancePool& operator=(const MaintenancePool&) = delete;
 
+  uint32_t get_max_thread_count() const { return max_thread_count_; }
   // Ensures that a step of `job` starts after this call. Takes no lock if one is already due.
   void request_run(const std::shared_ptr<Job>& job);
   // Waits for the current slices. The job never runs again.
@@ -64,7 +65,7 @@ class MaintenancePool {
   void start_thread();
   void run_jobs();
 
-  size_t max_thread_count_;
+  std::atomic<size_t> max_thread_count_;
   std::mutex mutex_;
   std::condition_variable job_queued_;
   std::condition_variable slice_finished_;

@@ -19,14 +19,17 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
     : resources_(resources),
       job_(std::make_shared<MaintenancePool::Job>(
           [this] { return has_started_ && run_maintenance_step(); },
-          [this] { return has_started_ && get_cache().has_stalled_writer(); })) {
+          [this] { return has_started_ && get_cache().has_stalled_writer(); },
+          [this] { return has_started_ ? get_cache().get_thread_demand() : 1; })) {
   callbacks.request_maintenance = [this] { resources_.maintenance.request_run(job_); };
-  managed_ = std::make_unique<ManagedCache>(start,
-                                            CacheOptions{.worker_count = resources.worker_count,
-                                                         .secret = generate_secret(),
-                                                         .callbacks = std::move(callbacks),
-                                                         .metadata_budget = resources.metadata_budget},
-                                            resources.arena, resources.transfer, resources.start_time);
+  managed_ = std::make_unique<ManagedCache>(
+      start,
+      CacheOptions{.worker_count = resources.worker_count,
+                   .maintenance_thread_count = resources.maintenance.get_max_thread_count(),
+                   .secret = generate_secret(),
+                   .callbacks = std::move(callbacks),
+                   .metadata_budget = resources.metadata_budget},
+      resources.arena, resources.transfer, resources.start_time);
   has_started_ = true;
   managed_->request_maintenance();
 }
@@ -63,10 +66,11 @@ ConnectionCounters RunningTenant::get_connection_counters() const {
 // A cache polls for a worker's read section, which takes microseconds unless the worker has been descheduled.
 bool RunningTenant::run_maintenance_step() {
   const MaintenanceStatus status = get_cache().run_maintenance(Clock::now(), get_unix_time());
-  poll_count_ = status == MaintenanceStatus::kPolling ? poll_count_ + 1 : 0;
-  if (poll_count_ > (get_cache().has_stalled_writer() ? kUrgentYieldCount : 1)) {
+  thread_local uint32_t poll_count = 0;  // Of consecutive steps.
+  poll_count = status == MaintenanceStatus::kPolling ? poll_count + 1 : 0;
+  if (poll_count > (get_cache().has_stalled_writer() ? kUrgentYieldCount : 1)) {
     std::this_thread::sleep_for(kPollInterval);
-  } else if (poll_count_ > 0) {
+  } else if (poll_count > 0) {
     std::this_thread::yield();
   }
   return status != MaintenanceStatus::kIdle;

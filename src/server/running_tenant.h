@@ -54,7 +54,6 @@ class RunningTenant {
   bool run_maintenance_step();
 
   const TenantResources resources_;
-  uint32_t poll_count_ = 0;               // Of consecutive maintenance steps.
   std::atomic<bool> has_started_{false};  // Set once `managed_` is.
   std::shared_ptr<MaintenancePool::Job> job_;
   std::unique_ptr<ManagedCache> managed_;

@@ -1,5 +1,4 @@
 // What the cache retains: memory use, reclamation order, eviction, and pages that come and go.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -129,13 +128,13 @@ TEST(CapacityTest, ASetAfterFlushingAFullIndexDoesNotWaitForTheSweep) {
   ASSERT_GT(harness.get_counter(Counter::kEvictedItems), 0);
   const uint64_t entry_count = harness.get_usage().item_count;
   client.flush_items();
-  for (uint32_t index = 0; index < 100; ++index) {
+  for (uint32_t index = 0; index < 90; ++index) {  // They fit one segment.
     client.execute_operation({.opcode = Opcode::kSet, .key = make_key(index), .value = make_value(index, 2)});
   }
   EXPECT_GE(harness.get_usage().item_count, entry_count);  // The flushed entries still count.
   harness.finish_maintenance();
-  EXPECT_EQ(harness.get_usage().item_count, 100);
-  EXPECT_EQ(count_hits(client, 0, 100, 2), 100);
+  EXPECT_EQ(harness.get_usage().item_count, 90);
+  EXPECT_EQ(count_hits(client, 0, 90, 2), 90);
 }
 
 // Maintenance runs only while the writer is blocked.
@@ -599,7 +598,6 @@ TEST(CapacityTest, ReserveOfALargeRemoteTierIsNotReportedAsFree) {
   EXPECT_EQ(harness.get_usage().free_remote_pages, 0);
 }
 
-// Expected to fail: N164.
 TEST(CapacityTest, FreeLocalPagesReplaceReleasedRemoteOnes) {
   CacheHarness harness({.local_pages = 1024, .remote_pages = 1100, .spare_pages = 6});
   TestClient client(harness);
@@ -610,8 +608,7 @@ TEST(CapacityTest, FreeLocalPagesReplaceReleasedRemoteOnes) {
   ASSERT_GE(harness.get_usage().free_local_pages, 5);
   harness.get_cache().release_remote_pages(1, 3);
   harness.finish_maintenance();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count),
-                          "evicted_count");
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
 }
 
 }  // namespace

@@ -247,18 +247,19 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   EXPECT_GE(usage.free_local_pages + usage.index_pages + 1, kMinTenantPages);
 }
 
-// Runs a maintenance thread and a client on each worker. Returns their hits.
+// Runs two maintenance threads, and a client on each worker. Returns their hits.
 uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed,
                      absl::FunctionRef<void(uint32_t worker, RandomClient& client, int step)> finish_step,
                      int step_count = 8000) {
   std::atomic<uint64_t> hit_count = 0;
   std::atomic<uint64_t> truncated_hit_count = 0;
-  const std::jthread maintenance([&](const std::stop_token& stop) {
+  const auto run_maintenance = [&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       if (!harness.run_maintenance_step() && !harness.get_network().deliver_transfer())
         std::this_thread::yield();
     }
-  });
+  };
+  const std::array maintenance_threads{std::jthread(run_maintenance), std::jthread(run_maintenance)};
   run_in_parallel(worker_count, worker_count, [&](uint32_t worker) {
     Model model(/*has_other_workers=*/true);
     RandomClient client(harness, model, worker, (seed * worker_count) + worker);
@@ -318,8 +319,11 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestChain) {
 TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
   constexpr uint32_t kWorkerCount = 3;
   const uint64_t seed = GetParam();
-  CacheHarness harness(
-      {.local_pages = kLocalPages, .remote_pages = 48, .worker_count = kWorkerCount, .seed = seed});
+  CacheHarness harness({.local_pages = kLocalPages,
+                        .remote_pages = 48,
+                        .worker_count = kWorkerCount,
+                        .job_thread_count = 3,
+                        .seed = seed});
   harness.get_network().set_faults(kFaults);
   RandomTrader trader(harness, seed);
   const uint64_t hit_count =
@@ -337,6 +341,7 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileDictionariesRotate)
   CacheHarness harness({.local_pages = kLocalPages,
                         .remote_pages = 48,
                         .worker_count = kWorkerCount,
+                        .job_thread_count = 3,
                         .seed = seed,
                         .compresses_values = true});
   harness.get_network().set_faults(kFaults);
@@ -347,6 +352,7 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileDictionariesRotate)
       [&](uint32_t worker, RandomClient& client, int step) {
         client.set_schema(step / 1000);
         client.set_max_padding(seed % 2 == 0 ? 30'000 : 8000);
+        if (step % 100 == 0) harness.finish_maintenance();  // Compression takes only spare time.
         if (worker != 0) return;
         if (step % 20 == 0) trader.trade_once();
         if (step % 1000 == 0) {  // Restarts the training schedule.
@@ -369,6 +375,7 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWhileLocalPagesAreReleas
   CacheHarness harness({.page_bytes = scale * 16 * 1024,
                         .local_pages = kLocalPages,
                         .worker_count = kWorkerCount,
+                        .job_thread_count = 3,
                         .seed = seed});
   RandomTrader trader(harness, seed);
   const uint64_t hit_count =

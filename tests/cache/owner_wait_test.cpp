@@ -30,6 +30,9 @@ class OwnerWaitTest : public testing::Test {
       if (elapsed % interval == Duration()) harness_.get_network().deliver_transfer();
     }
   }
+  void set_suspect(bool is_suspect) {
+    for (const Incarnation lender : {1, 2}) harness_.get_lender(lender).set_suspect(is_suspect);
+  }
   uint32_t count_intact_items() {
     harness_.finish_maintenance();
     TestClient client(harness_);
@@ -42,15 +45,19 @@ class OwnerWaitTest : public testing::Test {
 };
 
 TEST_F(OwnerWaitTest, SilentLenderDelaysOnlyThePagesThatAreNotExpedited) {
-  run_for(milliseconds(300), kNever);
+  run_for(milliseconds(50), kNever);
+  set_suspect(true);
+  run_for(milliseconds(250), kNever);
   const size_t released_count = harness_.get_released_local_count();
-  ASSERT_LE(released_count, 8);  // The free slots of the reserve.
+  ASSERT_LE(released_count, 16);  // The free slots and the clean copies.
+  ASSERT_GE(released_count, 12);
   ASSERT_EQ(harness_.get_counter(Counter::kEvictedItems), 0);
   harness_.get_cache().expedite_local_release(8);
   run_for(milliseconds(10), kNever);
   EXPECT_GE(harness_.get_released_local_count(), released_count + 8);
   run_for(milliseconds(300), kNever);
   EXPECT_LT(harness_.get_released_local_count(), released_count + 12);
+  set_suspect(false);
   const uint32_t intact_count = count_intact_items();
   EXPECT_EQ(intact_count + harness_.get_counter(Counter::kEvictedItems), kItemCount);
   EXPECT_EQ(harness_.get_released_local_count(), 24);

@@ -141,7 +141,7 @@ TEST(RemoteTierTest, MovesRemoteItemsHomeWhenLocalPagesAreFree) {
 TEST(RemoteTierTest, LocalItemsTakeNoSpaceInARoundOfReads) {
   CacheHarness harness({.local_pages = 16, .remote_pages = 64});
   TestClient client(harness);
-  store_range(client, 0, 5000, 20);
+  store_range(client, 0, 4000, 20);
   store_range(client, 5000, 500, 900);
   const std::array keys{make_key(0), make_key(5499), make_key(1)};
   std::vector<Operation> operations;

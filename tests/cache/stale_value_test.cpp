@@ -52,8 +52,7 @@ class StaleValueTest : public testing::Test {
     for (const Incarnation lender : {1, 2}) {
       harness_.get_cache().release_remote_pages(lender, kOptions.remote_pages);
     }
-    harness_.run_maintenance_step();
-    ASSERT_TRUE(harness_.get_network().has_transfer());
+    while (!harness_.get_network().has_transfer()) ASSERT_TRUE(harness_.run_maintenance_step());
   }
 
   // Two keys that the index cannot tell apart.

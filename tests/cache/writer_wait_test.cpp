@@ -1,5 +1,4 @@
 // Which writes wait, and which items are lost, when writers outrun the link or the cleaner.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -190,7 +189,7 @@ TEST_F(WriterWaitTest, LargeValuesBetweenRetrievalsWaitForABoundedShareOfTheTime
   EXPECT_LE(first_.blocked_time, milliseconds(200 + (10'000 / 200)));
 }
 
-// Each burst exceeds the free slots by about 120 ms of the link.
+// Each burst exceeds the free slots and the clean copies by about 120 ms of the link.
 TEST_F(WriterWaitTest, RareBurstsOfOtherWritesLoseNothing) {
   run_for(seconds(4), [&](int64_t tick) {
     if (tick % 2 == 0) first_.queue_cart();
@@ -199,14 +198,14 @@ TEST_F(WriterWaitTest, RareBurstsOfOtherWritesLoseNothing) {
     harness_.advance_time(seconds(40));
     const Duration blocked_time = first_.blocked_time;
     run_for(seconds(1), [&](int64_t tick) {
-      for (int count = 0; count < 400 && tick == 0; ++count) first_.queue_cart();
+      for (int count = 0; count < 580 && tick == 0; ++count) first_.queue_cart();
     });
     EXPECT_GT(first_.blocked_time - blocked_time, milliseconds(70));
   }
   EXPECT_EQ(first_.count_lost_items(), 0);
 }
 
-// Known issue: a new cart whose get has missed passes for a fill. The test above has the same burst.
+// A new cart whose get has missed passes for a fill. The burst fits the clean copies.
 TEST_F(WriterWaitTest, ABurstOfCartsThatFollowTheirMissesLosesNothing) {
   run_for(seconds(4), [&](int64_t tick) {
     if (tick % 2 == 0) first_.queue_fill();
@@ -215,8 +214,7 @@ TEST_F(WriterWaitTest, ABurstOfCartsThatFollowTheirMissesLosesNothing) {
   run_for(seconds(1), [&](int64_t tick) {
     for (int count = 0; count < 400 && tick == 0; ++count) first_.queue_fill();
   });
-  const uint32_t lost_count = first_.count_lost_items();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(first_.count_lost_items(), 0);
 }
 
 TEST_F(WriterWaitTest, TheFillsOfAnOwnerWaitForItsLentPages) {

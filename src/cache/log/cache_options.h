@@ -35,6 +35,7 @@ struct CacheOptions {
   uint32_t size_pages = 0;                // The tenant's configured size. It fixes the Geometry.
   uint32_t worker_count = 1;              // Upper bound of CacheAccess's worker_index.
   uint32_t maintenance_thread_count = 1;  // The most threads that call run_maintenance at once.
+  uint32_t slots_per_job_thread = 256;    // Bounds how many of those run jobs, since each needs spare slots.
   uint64_t secret = 0;                    // Random. Seeds key hashes and CAS tokens.
   // Dictionaries are then trained within a maintenance step.
   bool runs_in_virtual_time = false;

@@ -48,13 +48,22 @@ void ChainTable::release_chain(Chain& chain) {
   }
 }
 
-void ChainTable::free_released_chains(absl::FunctionRef<void(Chain&)> on_free) {
-  for (Chain* chain = released_chains_.exchange(nullptr); chain != nullptr;) {
-    on_free(*chain);
-    chain->chunks.clear();
-    byte_count_ -= count_heap_bytes(*chain);
-    const std::scoped_lock lock(mutex_);
-    free_chains_.push_back(std::exchange(chain, chain->next_released));
+void ChainTable::free_released_chains(ReclamationEpochs& epochs, absl::FunctionRef<void(Chain&)> on_free) {
+  for (int round = 0; round < 2; ++round) {  // The second one takes the chains that were released meanwhile.
+    if (deferred_chains_ == nullptr) {
+      deferred_chains_ = released_chains_.exchange(nullptr);
+      if (deferred_chains_ == nullptr) return;
+      grace_period_ = epochs.start_grace_period();
+    }
+    if (!epochs.has_elapsed(grace_period_)) return;
+    while (Chain* chain = deferred_chains_) {
+      deferred_chains_ = chain->next_released;
+      on_free(*chain);
+      chain->chunks.clear();
+      byte_count_ -= count_heap_bytes(*chain);
+      const std::scoped_lock lock(mutex_);
+      free_chains_.push_back(chain);
+    }
   }
 }
 

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cache/log/reclamation_epochs.h"
 #include "cache/log/record.h"
 #include "cache/log/segment.h"
 #include "cache/log/stable_table.h"
@@ -87,7 +88,7 @@ struct Chain {
   bool is_lost = false;      // It has been counted as such.
   bool was_indexed = false;  // Otherwise it is an upload, which can have no reader.
 
-  Pin pin;  // Maintenance only.
+  Pin pin;
   Chain* next_released = nullptr;
 };
 
@@ -107,7 +108,8 @@ inline void decode_chain(Chain& chain, Item& item) {
 // Must not outlive the cache. Copying and destroying one is lock-free, on any thread.
 using ChainReference = boost::intrusive_ptr<Chain>;
 
-// Thread-safe. Only the maintenance thread frees chains, so it can use one without a reference.
+// Thread-safe. A chain that has been seen with a reference can be used without one until the read section
+// ends, and by the maintenance thread.
 class ChainTable {
  public:
   // With a long key, its allocation's header, and an entry of the free list.
@@ -127,12 +129,15 @@ class ChainTable {
   ChainReference try_reference_chain(ChainId id) const;
   // For a chain whose last reference has been released.
   void release_chain(Chain& chain);
-  // Maintenance. Calls `on_free` for each released chain, and then frees it.
-  void free_released_chains(absl::FunctionRef<void(Chain&)> on_free);
+  // Maintenance. Calls `on_free` for each released chain after a grace period, and then frees it.
+  void free_released_chains(ReclamationEpochs& epochs, absl::FunctionRef<void(Chain&)> on_free);
+  bool has_deferred_chains() const { return deferred_chains_ != nullptr; }
 
  private:
   StableTable<Chain> chains_;
   std::atomic<Chain*> released_chains_{nullptr};
+  Chain* deferred_chains_ = nullptr;  // Released before the start of grace_period_.
+  uint64_t grace_period_ = 0;
   std::atomic<uint64_t> byte_count_{0};
   std::mutex mutex_;
   std::vector<Chain*> free_chains_;

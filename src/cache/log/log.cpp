@@ -58,9 +58,19 @@ uint32_t Log::get_free_count() const {
                              has_directory_reserve_ && !directories_.has_spare_space() ? 1U : 0U);
 }
 
+bool Log::can_allocate_slot(uint32_t retained_slot_count) const {
+  return get_free_count() >
+         retained_slot_count + (retained_slot_count >= kSpareSlotCount ? job_slot_count_ : 0);
+}
+
+void Log::set_job_slot_count(uint32_t slot_count) {
+  const std::scoped_lock lock(mutex_);
+  job_slot_count_ = slot_count;
+}
+
 uint32_t Log::get_client_slot_count() const {
-  return subtract_saturating(get_free_count(),
-                             kSpareSlotCount + (client_credit_ > 0 ? 0 : withheld_slot_count_));
+  return subtract_saturating(
+      get_free_count(), kSpareSlotCount + job_slot_count_ + (client_credit_ > 0 ? 0 : withheld_slot_count_));
 }
 
 bool Log::is_complete(const Segment& segment) const {
@@ -140,7 +150,8 @@ bool Log::open_segment(const Placement& placement, uint32_t min_bytes, uint32_t 
   Segment* head = find_head(placement);
   if (head != nullptr && head->write_offset <= geometry_.segment_bytes - min_bytes) return true;
   const bool is_client = placement.kind == SegmentKind::kClient;
-  const bool has_slot = (is_client ? get_client_slot_count() : get_free_count()) > retained_slot_count;
+  const bool has_slot =
+      is_client ? get_client_slot_count() > retained_slot_count : can_allocate_slot(retained_slot_count);
   Segment* segment = has_slot ? allocate_segment() : nullptr;
   if (is_client) has_failed_allocation_ = segment == nullptr;
   HeadSet& set = get_head_set(placement);
@@ -248,6 +259,7 @@ LogStatus Log::get_status() const {
           .client_slot_count = get_client_slot_count(),
           .draining_slot_count = allocator_.get_draining_count(),
           .reclaiming_slot_count = reclaiming_slot_count_,
+          .job_slot_count = job_slot_count_,
           .head_limit = head_limit_,
           .overflow_head_count = head_sets_[kOverflowHeadSet].head_count,
           .client_segment_count = client_segment_count_,

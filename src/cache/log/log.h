@@ -62,6 +62,7 @@ struct LogStatus {
   uint32_t client_slot_count = 0;      // Of those, the ones that clients may take.
   uint32_t draining_slot_count = 0;    // Free, in a page that is being released.
   uint32_t reclaiming_slot_count = 0;  // Free after a grace period.
+  uint32_t job_slot_count = 0;         // See set_job_slot_count.
   uint32_t head_limit = 0;             // Of each kind.
   uint32_t overflow_head_count = 0;
   uint64_t client_segment_count = 0;   // Cumulative.
@@ -170,6 +171,8 @@ class Log {
 
   // Maintenance.
   Changes take_changes();
+  // Whoever leaves kSpareSlotCount free also leaves `slot_count` more, to concurrent jobs.
+  void set_job_slot_count(uint32_t slot_count);
   // Frees a sealed segment to which no index entry refers. The caller has freed its remote slot.
   void free_segment(Segment& segment);
   // Frees what has passed its grace period, and surplus directory slots. Returns the bytes that freed
@@ -238,6 +241,7 @@ class Log {
   uint32_t get_client_slot_count() const;
   uint32_t get_free_count() const;  // Without the directory reserve.
   Segment* allocate_segment();
+  bool can_allocate_slot(uint32_t retained_slot_count) const;
   void initialize_segment(Segment& segment, SegmentKind kind, EvictionEpoch deadline);
   void close_head(HeadSet& set, Segment& segment);
   void close_head(Segment& segment);
@@ -264,6 +268,7 @@ class Log {
   uint64_t client_segment_count_ = 0;
   uint32_t reclaiming_slot_count_ = 0;
   uint32_t index_slot_count_ = 0;
+  uint32_t job_slot_count_ = 0;
   uint32_t withheld_slot_count_ = 0;
   uint32_t client_credit_ = 0;
   bool has_directory_reserve_ = false;

@@ -124,7 +124,7 @@ int64_t Log::get_directory_surplus(uint32_t released_slot_count) const {
 
 std::optional<SlotIndex> Log::allocate_index_block(uint32_t retained_slot_count) {
   const std::scoped_lock lock(mutex_);
-  if (get_free_count() <= retained_slot_count) return std::nullopt;
+  if (!can_allocate_slot(retained_slot_count)) return std::nullopt;
   ++index_slot_count_;
   return allocator_.allocate_slot(kIndexSlot);
 }
@@ -194,7 +194,7 @@ bool Log::try_update_expiry(Segment& segment, uint32_t offset, UnixSeconds expir
 
 bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
   std::unique_lock lock(mutex_);
-  if (get_free_count() <= retained_slot_count) return false;
+  if (!can_allocate_slot(retained_slot_count)) return false;
   const SlotIndex target = allocator_.allocate_slot(segment.id).value();
   lock.unlock();
   const auto set_moving = [&segment](bool is_moving) {
@@ -212,7 +212,7 @@ bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
 
 bool Log::move_directory_slot(SlotIndex slot, uint32_t retained_slot_count) {
   std::unique_lock lock(mutex_);
-  if (get_free_count() <= retained_slot_count) return false;
+  if (!can_allocate_slot(retained_slot_count)) return false;
   const SlotIndex target = allocator_.allocate_slot(kDirectorySlot).value();
   lock.unlock();
   const bool has_moved = directories_.replace_slot(slot, target);

@@ -133,8 +133,11 @@ struct alignas(kCacheLineBytes) Segment {
 
   // Used by the maintenance thread only, and reset when it takes the segment from Log::take_changes.
   struct MaintenanceState {
-    bool is_listed = false;   // In the SegmentOrder.
-    bool is_claimed = false;  // Being transferred or cleaned.
+    bool is_listed = false;          // In the SegmentOrder.
+    uint8_t group = 0;               // Likewise.
+    bool is_claimed = false;         // By a job, which then uses the fields of the expiry scan.
+    bool awaits_scan = false;        // In the SegmentInspector's list.
+    bool needs_local_slots = false;  // See JobResult::Outcome.
     uint8_t damaged_read_count = 0;
     UnixSeconds scanned_time = 0;                  // Items that had expired by then have been removed.
     uint32_t requeued_bytes = 0;                   // Its size when it was last passed over for demotion.

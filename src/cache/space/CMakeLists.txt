@@ -1,5 +1,5 @@
 memtide_add_library(cache_space
-  SOURCES expired_items.cpp flushed_segments.cpp
-          page_releaser.cpp recency_maintainer.cpp segment_cleaner.cpp segment_order.cpp segment_search.cpp
-          slot_wait_queue.cpp space_manager.cpp space_manager_cleaning.cpp unindexed_chains.cpp
-  DEPENDS memtide_cache_maintainer)
+  SOURCES flushed_segments.cpp job_planner.cpp page_releaser.cpp recency_maintainer.cpp segment_inspector.cpp
+          segment_order.cpp segment_selector.cpp slot_wait_queue.cpp space_accountant.cpp space_manager.cpp
+          unindexed_chains.cpp
+  DEPENDS memtide_cache_cleaner)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
-#include "cache/space/pinned_chains.h"
+#include "cache/cleaner/pinned_chains.h"
 
 namespace memtide {
 namespace {
@@ -14,31 +14,31 @@ uint32_t get_share(uint32_t slot_count) {
 
 }  // namespace
 
-bool FlushedSegments::check_space(const SpaceStatus& status) {
-  const int64_t local_surplus =
-      status.local_surplus + status.log.reclaiming_slot_count + status.pending_block_count;
-  // The margin lets the inspection precede the read-backs that evict.
+bool FlushedSegments::check_space(const SpaceSnapshot& snapshot) {
+  const int64_t local_surplus = snapshot.local_surplus + snapshot.log.reclaiming_slot_count +
+                                snapshot.clean_count + snapshot.pending_block_count;
+  // The margin lets the inspection precede the evictions.
   const bool has_remote_space =
-      status.remote_surplus > int64_t{status.remote_reserve_count} + status.max_staged_count;
+      snapshot.get_remote_surplus() > int64_t{snapshot.remote_reserve_count} + snapshot.max_staged_count;
   // New items can pass through the other local slots.
   const uint32_t local_factor =
-      has_remote_space && status.can_await_uploads() ? PinnedChains::kActiveChainFactor : 1;
-  if (local_surplus < 0) local_.max_count = local_factor * get_share(status.local_count);
-  if (local_surplus <= int64_t{status.log.head_limit} && !has_remote_space)
-    remote_.max_count = get_share(status.remote.page_count * store_.get_geometry().slots_per_page);
+      has_remote_space && snapshot.can_await_uploads() ? PinnedChains::kActiveChainFactor : 1;
+  if (local_surplus < 0) local_.max_count = local_factor * get_share(snapshot.local_count);
+  if (local_surplus <= int64_t{snapshot.log.head_limit} && !has_remote_space)
+    remote_.max_count = get_share(snapshot.remote.page_count * store_.get_geometry().slots_per_page);
   if (local_.retained_count > local_.max_count || remote_.retained_count > remote_.max_count) return true;
   local_.max_count = remote_.max_count = kNoLimit;
   return false;
 }
 
-bool FlushedSegments::try_retain_segment(const SpaceStatus& status, const Segment& segment) {
+bool FlushedSegments::try_retain_segment(const SpaceSnapshot& snapshot, const Segment& segment) {
   const bool is_remote = segment.state == SegmentState::kRemote;
   Tier& tier = is_remote ? remote_ : local_;
   if (tier.retained_count >= tier.max_count) return false;
   // A retained remote segment delays the return of its page, so a stalled client keeps none.
-  const bool serves_stalled_client = !is_remote && tier.retained_count < get_share(status.local_count);
+  const bool serves_stalled_client = !is_remote && tier.retained_count < get_share(snapshot.local_count);
   const Usage min_usage = serves_stalled_client ? Usage::kReferenced : Usage::kRecentlyRead;
-  if (find_usage(segment, status.unix_now) < min_usage) return false;
+  if (find_usage(segment, snapshot.unix_now) < min_usage) return false;
   ++tier.retained_count;
   return true;
 }

@@ -6,7 +6,7 @@
 
 #include <cstdint>
 
-#include "cache/space/space_status.h"
+#include "cache/space/space_snapshot.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -16,10 +16,10 @@ class FlushedSegments {
   explicit FlushedSegments(ItemStore& store) : store_(store) {}
 
   // Between inspections. If it returns true, items need the space, and the next inspection frees it.
-  bool check_space(const SpaceStatus& status);
+  bool check_space(const SpaceSnapshot& snapshot);
   void start_inspection() { local_.retained_count = remote_.retained_count = 0; }
   // Call once in each inspection for each complete, flushed segment. Returns false if it has to be dropped.
-  bool try_retain_segment(const SpaceStatus& status, const Segment& segment);
+  bool try_retain_segment(const SpaceSnapshot& snapshot, const Segment& segment);
   // Returns true if a segment has been retained.
   bool finish_inspection();
 

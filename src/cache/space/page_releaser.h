@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "cache/space/space_status.h"
+#include "cache/space/space_snapshot.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -27,13 +27,11 @@ class PageReleaser {
   uint32_t get_page_count(uint32_t local_page_count) const;
 
   // Returns how long a tenant has been waiting for a page, or nothing if none is waiting.
-  std::optional<Duration> update_owner_wait(const SpaceStatus& status);
-  // `cleaned_id` is the segment that the cleaner is working on.
-  MaintenanceStatus run_step(const SpaceStatus& status, std::optional<SegmentId> cleaned_id);
+  std::optional<Duration> update_owner_wait(const SpaceSnapshot& snapshot);
+  MaintenanceStatus run_step(const SpaceSnapshot& snapshot);
 
  private:
-  MaintenanceStatus vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count,
-                                bool moves_upload);
+  MaintenanceStatus vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count);
 
   ItemStore& store_;
   std::atomic<uint32_t> target_count_;

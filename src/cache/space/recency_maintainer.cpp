@@ -19,10 +19,10 @@ constexpr int64_t kMaxHorizon = 2 * kRenumberedHorizon;
 
 }  // namespace
 
-MaintenanceStatus RecencyMaintainer::run_step(const SpaceStatus& status, TimePoint eviction_time) {
+MaintenanceStatus RecencyMaintainer::run_step(const SpaceSnapshot& snapshot, TimePoint eviction_time) {
   if (phase_ == Phase::kIdle) {
-    if (!is_epoch_due(status, eviction_time)) return MaintenanceStatus::kIdle;
-    if (status.time.get_horizon() < kMaxHorizon) {
+    if (!is_epoch_due(snapshot, eviction_time)) return MaintenanceStatus::kIdle;
+    if (snapshot.time.get_horizon() < kMaxHorizon) {
       store_.get_clock().advance_epoch();
       return MaintenanceStatus::kWorking;
     }
@@ -33,7 +33,7 @@ MaintenanceStatus RecencyMaintainer::run_step(const SpaceStatus& status, TimePoi
   const uint32_t end_shard = std::min(next_shard_ + store_.get_index().get_shards_per_step(), shard_count);
   for (; next_shard_ < end_shard; ++next_shard_) {
     store_.get_index().sweep_shard(next_shard_, [&](IndexSlot& slot) {
-      visit_entry(slot, status.time);
+      visit_entry(slot, snapshot.time);
       return false;
     });
   }
@@ -49,23 +49,23 @@ MaintenanceStatus RecencyMaintainer::run_step(const SpaceStatus& status, TimePoi
   return MaintenanceStatus::kWorking;
 }
 
-bool RecencyMaintainer::is_epoch_due(const SpaceStatus& status, TimePoint eviction_time) {
+bool RecencyMaintainer::is_epoch_due(const SpaceSnapshot& snapshot, TimePoint eviction_time) {
   const auto count_uses = [&] {
     return store_.get_counter(Counter::kGetHits) + store_.get_counter(Counter::kTouchHits) +
            store_.get_counter(Counter::kUpdateLookups) +
            store_.get_counter(get_removal_counter(Cause::kReplaced));
   };
-  if (status.time.epoch != std::exchange(epoch_, status.time.epoch)) {
-    epoch_start_time_ = status.now;
+  if (snapshot.time.epoch != std::exchange(epoch_, snapshot.time.epoch)) {
+    epoch_start_time_ = snapshot.now;
     use_count_ = count_uses();
   }
   // Maintenance runs about once an interval while the tenant is only read, and must not miss every second
   // run.
-  const Duration elapsed = status.now - epoch_start_time_ + (kEpochInterval / 4);
-  if (elapsed < kEpochInterval || status.now < eviction_time + kMinEvictionGap) return false;
+  const Duration elapsed = snapshot.now - epoch_start_time_ + (kEpochInterval / 4);
+  if (elapsed < kEpochInterval || snapshot.now < eviction_time + kMinEvictionGap) return false;
   const uint64_t entry_count = store_.get_entry_count();
   const uint64_t used_bytes = (count_uses() - use_count_) * (store_.get_live_bytes() / (entry_count + 1));
-  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.get_geometry().segment_bytes;
+  const uint64_t capacity_bytes = uint64_t{snapshot.capacity_count} * store_.get_geometry().segment_bytes;
   return used_bytes > capacity_bytes / eviction::kEpochsPerTurnover &&
          std::cmp_greater(elapsed / kEpochInterval, entry_count / kEntriesPerInterval);
 }

@@ -9,7 +9,7 @@
 #include <cstdint>
 
 #include "cache/space/segment_order.h"
-#include "cache/space/space_status.h"
+#include "cache/space/space_snapshot.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -19,7 +19,7 @@ class RecencyMaintainer {
   RecencyMaintainer(ItemStore& store, SegmentOrder& order) : store_(store), order_(order) {}
 
   // `eviction_time` is when the tenant last evicted.
-  MaintenanceStatus run_step(const SpaceStatus& status, TimePoint eviction_time);
+  MaintenanceStatus run_step(const SpaceSnapshot& snapshot, TimePoint eviction_time);
 
  private:
   enum class Phase : uint8_t { kIdle, kCounting, kRenumbering };
@@ -30,7 +30,7 @@ class RecencyMaintainer {
     int64_t new_age = 0;
   };
 
-  bool is_epoch_due(const SpaceStatus& status, TimePoint eviction_time);
+  bool is_epoch_due(const SpaceSnapshot& snapshot, TimePoint eviction_time);
   void visit_entry(IndexSlot& slot, EvictionTime time);
   void assign_ages();
   // Never earlier than `epoch`, and in the same order.

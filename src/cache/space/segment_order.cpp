@@ -1,15 +1,12 @@
 #include "cache/space/segment_order.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace memtide {
 namespace {
 
-// Bounds a step while many segments are at an unusable lender.
+// Bounds a step while many segments are at an unavailable lender.
 constexpr size_t kMaxSkippedCount = 4096;
-// A shorter run of draining segments is visited again by each search, since its pages can stop draining.
-constexpr size_t kMinCursorAdvanceCount = 256;
 
 Segment* find_first(const auto& segments, SegmentOrder::Predicate is_eligible) {
   size_t skipped_count = 0;
@@ -23,9 +20,27 @@ Segment* find_first(const auto& segments, SegmentOrder::Predicate is_eligible) {
 }  // namespace
 
 void SegmentOrder::add_segment(Segment& segment) {
-  segment.maintenance.is_listed = true;
-  by_deadline_[static_cast<size_t>(segment.kind)].emplace(get_key(segment), &segment);
+  segment.maintenance = {.is_listed = true, .group = static_cast<uint8_t>(Group::kNone)};
   requeue_segment(segment);
+  set_group(segment, static_cast<Group>(segment.kind));
+  update_group(segment);
+}
+
+void SegmentOrder::update_group(Segment& segment) {
+  if (get_group(segment) == Group::kNone) return;
+  auto group = segment.is_being_written ? Group::kUploading : static_cast<Group>(segment.kind);
+  if (segment.is_clean()) group = Group::kClean;
+  set_group(segment, segment.state == SegmentState::kRemote ? Group::kRemote : group);
+}
+
+void SegmentOrder::set_group(Segment& segment, Group group) {
+  const auto index = static_cast<size_t>(group);
+  if (const size_t old_index = std::exchange(segment.maintenance.group, index); old_index < kGroupCount)
+    counts_[old_index] -= by_deadline_[old_index].erase(get_key(segment));
+  if (group > Group::kOverflow) by_age_.erase(segment.maintenance.queue_position);
+  if (group == Group::kNone) return;
+  by_deadline_[index].emplace(get_key(segment), &segment);
+  ++counts_[index];
 }
 
 void SegmentOrder::requeue_segment(Segment& segment) {
@@ -33,15 +48,14 @@ void SegmentOrder::requeue_segment(Segment& segment) {
   by_age_.emplace(last_position_, &segment);
 }
 
-void SegmentOrder::move_to_remote(Segment& segment) {
-  if (remote_cursor_) remote_cursor_ = std::min(*remote_cursor_, get_key(segment));
-  by_age_.erase(segment.maintenance.queue_position);
-  by_deadline_[static_cast<size_t>(Group::kRemote)].insert(
-      by_deadline_[static_cast<size_t>(Group::kOverflow)].extract(get_key(segment)));
+void SegmentOrder::set_deadline(Segment& segment, EvictionEpoch deadline) {
+  const Group group = get_group(segment);
+  set_group(segment, Group::kNone);
+  segment.deadline = deadline;
+  set_group(segment, group);
 }
 
 void SegmentOrder::change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoch)> get_new_deadline) {
-  reset_remote_cursor();
   for (auto& segments : by_deadline_) {
     for (const auto& [key, segment] : std::exchange(segments, {})) {
       segment->deadline = get_new_deadline(segment->deadline);
@@ -51,46 +65,14 @@ void SegmentOrder::change_deadlines(absl::FunctionRef<EvictionEpoch(EvictionEpoc
 }
 
 void SegmentOrder::remove_segment(Segment& segment) {
-  if (std::exchange(segment.maintenance.is_listed, false)) withdraw_segment(segment);
-}
-
-void SegmentOrder::withdraw_segment(const Segment& segment) {
-  if (by_deadline_[static_cast<size_t>(segment.kind)].erase(get_key(segment)) == 0) {
-    by_deadline_[static_cast<size_t>(Group::kRemote)].erase(get_key(segment));
-  }
-  by_age_.erase(segment.maintenance.queue_position);
+  if (std::exchange(segment.maintenance.is_listed, false)) set_group(segment, Group::kNone);
 }
 
 Segment* SegmentOrder::find_earliest(Group group, Predicate is_eligible) const {
   return find_first(by_deadline_[static_cast<size_t>(group)], is_eligible);
 }
 
-Segment* SegmentOrder::find_earliest_retained(Predicate is_draining, Predicate is_eligible) {
-  const auto& segments = by_deadline_[static_cast<size_t>(Group::kRemote)];
-  auto entry = remote_cursor_ ? segments.lower_bound(*remote_cursor_) : segments.begin();
-  for (size_t skipped_count = 1; entry != segments.end() && is_draining(*entry->second); ++entry) {
-    if (skipped_count++ >= kMinCursorAdvanceCount) remote_cursor_ = entry->first;
-  }
-  return find_first(std::ranges::subrange(entry, segments.end()),
-                    [&](const Segment& segment) { return is_eligible(segment) && !is_draining(segment); });
-}
-
 Segment* SegmentOrder::find_oldest(Predicate is_eligible) const { return find_first(by_age_, is_eligible); }
-
-Segment* SegmentOrder::find_newest(uint64_t end_position) const {
-  const auto end = by_age_.lower_bound(end_position);
-  return end != by_age_.begin() ? std::prev(end)->second : nullptr;
-}
-
-bool SegmentOrder::is_among_earliest(const Segment& segment, int64_t count) const {
-  for (const auto& segments : by_deadline_) {
-    for (auto entry = segments.begin();
-         count > 0 && entry != segments.end() && entry->first < get_key(segment); ++entry) {
-      --count;
-    }
-  }
-  return count > 0;
-}
 
 Segment* SegmentOrder::choose_earlier(Segment* first, Segment* second) {
   return second == nullptr || (first != nullptr && get_key(*first) < get_key(*second)) ? first : second;

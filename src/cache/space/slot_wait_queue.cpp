@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/arithmetic.h"
+
 namespace memtide {
 namespace {
 
@@ -19,10 +21,10 @@ constexpr Duration kSlowUploadWait = kMaxWriterWait * 3 / 4;
 
 // Otherwise writers wait for a CPU or for each other, which is no reason to evict. The items of pages that
 // are being released use all of `max_bandwidth`, however little is written.
-bool is_link_limit(const SpaceStatus& status) {
-  const RemoteStatus& remote = status.remote;
+bool is_link_limit(const SpaceSnapshot& snapshot) {
+  const RemoteStatus& remote = snapshot.remote;
   return remote.is_link_limited || remote.unavailable_slot_count > 0 ||
-         (remote.is_throttled && remote.releasing_slot_count + status.release_count == 0);
+         (remote.is_throttled && remote.releasing_slot_count + snapshot.release_count == 0);
 }
 
 }  // namespace
@@ -65,7 +67,8 @@ void SlotWaitQueue::end_turn(Duration start) {
 
 uint32_t SlotWaitQueue::count_retained_slots(const Lane& lane) const {
   const bool is_loader = &lane == &lanes_[static_cast<size_t>(WriterKind::kLoader)];
-  return is_loader && awaits_network_ && !has_loader_credit_ ? static_cast<uint32_t>(margin_count_) : 0;
+  if (!is_loader || !awaits_network_ || has_loader_credit_) return 0;
+  return subtract_saturating(static_cast<uint32_t>(margin_count_), clean_count_);
 }
 
 bool SlotWaitQueue::is_blocked(const Lane& lane, const LogStatus& log) const {
@@ -79,20 +82,20 @@ bool SlotWaitQueue::has_blocked_writer(const LogStatus& log) const {
 }
 
 // A writer that finds no space after all waits again.
-MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceStatus& status) {
+MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceSnapshot& snapshot) {
   std::unique_lock lock(mutex_);
   bool has_ready_lane = false;
   bool awaits_turn = false;
   for (Lane& lane : lanes_) {
-    if (status.now >= turn_end_time_) lane.woken_start = kNoWait;
-    if (lane.parked_start == kNoWait || is_blocked(lane, status.log)) continue;
+    if (snapshot.now >= turn_end_time_) lane.woken_start = kNoWait;
+    if (lane.parked_start == kNoWait || is_blocked(lane, snapshot.log)) continue;
     (lane.woken_start == kNoWait ? has_ready_lane : awaits_turn) = true;
   }
   if (!has_ready_lane) return awaits_turn ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
   for (Lane& lane : lanes_) {
     if (get_wait(lane) > kSchedulingDelay) {
       lane.woken_start = std::min(lane.woken_start, lane.parked_start);
-      turn_end_time_ = status.now + kSchedulingDelay;
+      turn_end_time_ = snapshot.now + kSchedulingDelay;
     }
     lane.parked_start = kNoWait;
   }
@@ -102,43 +105,46 @@ MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceStatus& status) {
   return MaintenanceStatus::kIdle;
 }
 
-WaitDecision SlotWaitQueue::decide_wait(const SpaceStatus& status, bool is_full) {
+WaitDecision SlotWaitQueue::decide_wait(const SpaceSnapshot& snapshot, bool is_full) {
   std::unique_lock lock(mutex_);
-  advance_clocks(status);
-  const uint64_t segment_count =
-      status.log.client_segment_count - std::exchange(client_segment_count_, status.log.client_segment_count);
-  record_progress(status, segment_count);
+  clean_count_ = snapshot.clean_count;
+  advance_clocks(snapshot);
+  const uint64_t segment_count = snapshot.log.client_segment_count -
+                                 std::exchange(client_segment_count_, snapshot.log.client_segment_count);
+  record_progress(snapshot, segment_count);
   // A full tenant evicts in any case, so its writers wait only for a link with spare bandwidth.
-  const bool has_leased_space =
-      !(is_full && is_link_limit(status)) && (status.can_demote || status.get_delayed_slot_count() > 0);
+  const bool has_leased_space = !(is_full && is_link_limit(snapshot)) &&
+                                (snapshot.can_demote || snapshot.remote.unavailable_slot_count > 0);
   awaits_network_ = has_leased_space && !has_timed_out_;
   WaitDecision decision;
   for (const WriterKind kind : {WriterKind::kFill, WriterKind::kLoader, WriterKind::kOther}) {
     Lane& lane = get_lane(kind);
-    lane.was_blocked = is_blocked(lane, status.log);
+    lane.was_blocked = is_blocked(lane, snapshot.log);
     if (lane.was_blocked) decision.longest_wait = std::max(decision.longest_wait, get_wait(lane));
     if (std::min(lane.parked_start, lane.woken_start) != kNoWait) decision.slot_wait = slot_wait_;
-    decision.bypasses_network |= needs_eviction(kind, status);
+    decision.bypasses_network |= needs_eviction(kind, snapshot);
   }
   // The other writes alone outrun the link, so a loader gets as many slots as are evicted for them.
   has_loader_credit_ |=
       decision.bypasses_network && segment_count > 0 && get_lane(WriterKind::kLoader).was_blocked;
-  if (awaits_network_ && status.remote.upload_count > 0)
-    decision.margin_count = static_cast<uint32_t>(margin_count_);
+  if (awaits_network_ && snapshot.remote.upload_count > 0)
+    decision.margin_count = subtract_saturating(static_cast<uint32_t>(margin_count_), clean_count_);
+  decision.awaits_lent_pages = awaits_lent_pages_ && snapshot.release_count == 0 &&
+                               std::max(page_wait_, decision.longest_wait) < kMaxWriterWait;
   lock.unlock();
   const Duration network_wait = std::max({std::min(decision.longest_wait, link_wait_), decision.slot_wait,
-                                          status.is_writer_waiting ? transfer_wait_ : Duration()});
-  if (status.remote.page_count > 0 &&
+                                          snapshot.is_writer_waiting ? transfer_wait_ : Duration()});
+  if (snapshot.remote.page_count > 0 &&
       (network_wait >= kSlowUploadWait || (decision.bypasses_network && has_leased_space && !is_full))) {
-    slow_upload_end_time_ = status.now + kTurnoverDuration;
+    slow_upload_end_time_ = snapshot.now + kTurnoverDuration;
     store_.get_options().callbacks.report_memory_pressure();
   }
   return decision;
 }
 
 // The time since the previous step belongs to the state that this step found.
-void SlotWaitQueue::advance_clocks(const SpaceStatus& status) {
-  const Duration elapsed = status.now - std::exchange(step_time_, status.now);
+void SlotWaitQueue::advance_clocks(const SpaceSnapshot& snapshot) {
+  const Duration elapsed = snapshot.now - std::exchange(step_time_, snapshot.now);
   const Duration counted = std::min(elapsed, kSchedulingDelay);
   const Duration wait = std::ranges::any_of(lanes_, &Lane::was_blocked) ? counted : Duration();
   clock_ = get_clock() + wait;
@@ -147,14 +153,15 @@ void SlotWaitQueue::advance_clocks(const SpaceStatus& status) {
   if (std::exchange(awaited_page_, false)) page_wait_ += counted;
 
   link_wait_ =
-      std::clamp(link_wait_ + (is_link_limit(status) ? wait : -elapsed), Duration(), 2 * kMaxWriterWait);
+      std::clamp(link_wait_ + (is_link_limit(snapshot) ? wait : -elapsed), Duration(), 2 * kMaxWriterWait);
 
   // An exhausted allowance becomes a debt, which is repaid only while the uploads keep up. Each brief wait
   // that it would allow meanwhile would use up the free slots.
   const Lane& lane = get_lane(WriterKind::kOther);
   // With leased slots and few segments to upload, the writer waits for the cleaner.
-  const bool awaits_transfer = is_link_limit(status) || status.remote_surplus <= 0 ||
-                               2 * status.staged_count >= status.max_staged_count;
+  const bool awaits_transfer =
+      is_link_limit(snapshot) || snapshot.get_remote_surplus() <= snapshot.output_reserve_count ||
+      2 * (snapshot.staged_count + snapshot.upload_count) >= snapshot.max_staged_count;
   if (lane.was_blocked && awaits_network_ && awaits_transfer && wait_allowance_ > Duration()) {
     wait_allowance_ = wait_allowance_ > counted ? wait_allowance_ - counted : -kSchedulingDelay;
   } else if (!lane.has_opened_segment) {
@@ -162,39 +169,41 @@ void SlotWaitQueue::advance_clocks(const SpaceStatus& status) {
   }
 }
 
-void SlotWaitQueue::record_progress(const SpaceStatus& status, uint64_t segment_count) {
-  const RemoteStatus& remote = status.remote;
+void SlotWaitQueue::record_progress(const SpaceSnapshot& snapshot, uint64_t segment_count) {
+  const RemoteStatus& remote = snapshot.remote;
   if (segment_count > 0) slot_wait_ = {};
   // The release of a page takes the free slots in any case.
-  const int64_t early_count =
-      std::clamp<int64_t>(status.local_surplus + status.staged_count, 0, status.early_demotion_count);
+  const int64_t early_count = std::clamp<int64_t>(
+      snapshot.local_surplus + snapshot.staged_count + snapshot.upload_count + clean_count_, 0,
+      snapshot.optional_count);
   const auto reserve_count =
-      static_cast<double>(status.release_count > 0 ? 0 : status.writer_reserve_count + early_count);
+      static_cast<double>(snapshot.release_count > 0 ? 0 : snapshot.writer_reserve_count + early_count);
   margin_count_ =
       std::min(std::max(margin_count_ + (static_cast<double>(segment_count) / kSegmentsPerMarginSlot),
-                        status.log.client_slot_count - 1.0),
+                        snapshot.log.client_slot_count + clean_count_ - 1.0),
                reserve_count / 2);
   // A loader's timeout would cost more items than a smaller margin does.
   if (get_wait(get_lane(WriterKind::kLoader)) >= kMaxWriterWait / 2)
-    margin_count_ = std::clamp(status.log.client_slot_count - 1.0, 0.0, margin_count_);
-  const bool uses_network =
-      remote.upload_count + status.read_back_count + status.get_delayed_slot_count() + status.staged_count >
-      0;
+    margin_count_ = std::clamp(snapshot.log.client_slot_count + clean_count_ - 1.0, 0.0, margin_count_);
+  const bool uses_network = remote.upload_count + remote.read_count + snapshot.remote.unavailable_slot_count +
+                                snapshot.staged_count >
+                            0;
   if (remote.transfer_count != std::exchange(transfer_count_, remote.transfer_count) || !uses_network) {
     has_timed_out_ = false;
     transfer_wait_ = {};
   }
   has_timed_out_ |= std::max(slot_wait_, transfer_wait_) >= kMaxWriterWait;
   // Only a further page resets the timeout, so pages that never arrive delay the writers once.
-  const uint32_t page_count = status.log.page_count + remote.page_count;
+  const uint32_t page_count = snapshot.log.page_count + remote.page_count;
   if (page_count > std::exchange(page_count_, page_count)) page_wait_ = {};
 }
 
 // For writes that may not wait, eviction starts ahead of need, once they have taken half of the margin.
-bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceStatus& status) {
+bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceSnapshot& snapshot) {
   Lane& lane = get_lane(kind);
   const auto margin_count = static_cast<uint32_t>(margin_count_);
-  const bool is_short = status.log.client_slot_count + status.log.reclaiming_slot_count < margin_count / 2;
+  const bool is_short =
+      snapshot.log.client_slot_count + snapshot.log.reclaiming_slot_count + clean_count_ < margin_count / 2;
   lane.has_opened_segment &= is_short && !has_timed_out_;
   bool may_wait = awaits_network_ && kind != WriterKind::kFill;
   if (kind == WriterKind::kLoader) may_wait &= std::min(get_wait(lane), link_wait_) < kMaxWriterWait;
@@ -203,13 +212,9 @@ bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceStatus& status) {
 }
 
 // The market recalls pages, or ends the wait, only when it gets a report.
-bool SlotWaitQueue::try_await_lent_pages(const SpaceStatus& status) {
-  if (!awaits_lent_pages_ || status.release_count > 0 ||
-      std::max(page_wait_, status.wait.longest_wait) >= kMaxWriterWait)
-    return false;
+void SlotWaitQueue::await_lent_pages() {
   awaited_page_ = true;
   store_.get_options().callbacks.report_memory_pressure();
-  return true;
 }
 
 }  // namespace memtide

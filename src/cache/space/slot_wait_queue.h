@@ -18,7 +18,7 @@
 #include <mutex>
 
 #include "base/waiter_list.h"
-#include "cache/space/space_status.h"
+#include "cache/space/space_snapshot.h"
 #include "cache/store/item_store.h"
 #include "cache/store/writer_kind.h"
 
@@ -46,11 +46,11 @@ class SlotWaitQueue {
   void set_awaits_lent_pages(bool is_enabled) { awaits_lent_pages_ = is_enabled; }
 
   // Maintenance, as are all further methods. Wakes the writers if one of them can take a slot.
-  MaintenanceStatus wake_writers(const SpaceStatus& status);
-  // Applies rules 2 to 5. `is_full` means that the leased pages evict too.
-  WaitDecision decide_wait(const SpaceStatus& status, bool is_full);
-  // Applies rule 1. Call it instead of starting an eviction. Returns false if that must start now.
-  bool try_await_lent_pages(const SpaceStatus& status);
+  MaintenanceStatus wake_writers(const SpaceSnapshot& snapshot);
+  // `is_full` means that the leased pages evict too.
+  WaitDecision decide_wait(const SpaceSnapshot& snapshot, bool is_full);
+  // Call it instead of an eviction that rule 1 forbids.
+  void await_lent_pages();
 
  private:
   static constexpr Duration kNoWait = Duration::max();
@@ -68,9 +68,9 @@ class SlotWaitQueue {
   Duration get_wait(const Lane& lane) const { return get_clock() - std::min(lane.parked_start, get_clock()); }
   uint32_t count_retained_slots(const Lane& lane) const;
   bool is_blocked(const Lane& lane, const LogStatus& log) const;
-  void record_progress(const SpaceStatus& status, uint64_t segment_count);
-  void advance_clocks(const SpaceStatus& status);
-  bool needs_eviction(WriterKind kind, const SpaceStatus& status);
+  void record_progress(const SpaceSnapshot& snapshot, uint64_t segment_count);
+  void advance_clocks(const SpaceSnapshot& snapshot);
+  bool needs_eviction(WriterKind kind, const SpaceSnapshot& snapshot);
 
   ItemStore& store_;
   WaiterList& waiters_;
@@ -82,6 +82,7 @@ class SlotWaitQueue {
   mutable std::mutex mutex_;
   std::array<Lane, 3> lanes_;
   double margin_count_ = 0;         // The free slots that loaders leave while `awaits_network_`.
+  uint32_t clean_count_ = 0;        // Clean copies count towards that margin.
   bool awaits_network_ = false;     // Rule 2 allows a wait for the network.
   bool has_loader_credit_ = false;  // The next loader takes a slot of the margin.
   bool has_timed_out_ = false;      // Of rule 2.

@@ -1,310 +1,229 @@
-// The part of SpaceManager that follows the state of the space, and runs a step.
 #include "cache/space/space_manager.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "cache/cleaner/compression_job.h"
+#include "cache/cleaner/expiry_scanner.h"
+#include "cache/cleaner/remote_compactor.h"
+#include "cache/cleaner/segment_cleaner.h"
+#include "cache/cleaner/segment_uploader.h"
 
 namespace memtide {
 namespace {
 
-// Each tier keeps a share of its slots free ahead of need, which rises with the write pressure. A borrower's
-// local reserve also holds the segments in flight, and only moves items to its leased pages.
-constexpr double kMinReserveShare = 1.0 / 512;
-constexpr double kMaxReserveShare = 1.0 / 64;
-constexpr double kMaxStagedShare = 1.0 / 8;
-// Beyond the larger of these, neither a reserve nor the transfers in progress gain throughput.
-constexpr uint32_t kMaxPipelineSlots = 32;
-constexpr uint32_t kMaxPipelineBytes = 4 * kMiB;
-
-// The write pressure is an average over this many client segments.
-constexpr double kPressureSegmentCount = 32;
-// The utilization is an average over this time.
-constexpr double kUtilizationSeconds = 0.1;
-constexpr double kIdleUtilization = 1.0 / 16;
-// The write pressure costs a tenant less than this share of its items, so refills of those cannot sustain a
-// higher eviction_share_.
-constexpr double kMinOverflowShare = 1.0 / 16;
-
-// Memory pressure is reported this many pages before eviction starts.
-constexpr uint32_t kPressureFreePages = 8;
-
-// How long an owner that needs its pages waits for uploads. They wait briefly for max_bandwidth also far
-// below that rate.
+// A further thread joins once the present ones are busy for this share of the time.
+constexpr double kMaxThreadUtilization = 0.75;
+// How long an owner that needs its pages waits for uploads, unless the link is the limit.
 constexpr Duration kMaxOwnerWait = kMaxWriterWait / 2;
-constexpr Duration kMaxThrottledOwnerWait = std::chrono::milliseconds(10);
+
+// Compression takes only spare time.
+bool is_load(JobKind kind) { return kind != JobKind::kCompress; }
+bool is_fetch(JobKind kind) { return kind >= JobKind::kFetchGarbage; }
+
+MaintenanceConditions make_conditions(const SpaceSnapshot& snapshot) {
+  const RemoteStatus& remote = snapshot.remote;
+  return {.now = snapshot.now,
+          .unix_now = snapshot.unix_now,
+          .local_count = snapshot.local_count,
+          .capacity_count = snapshot.capacity_count,
+          .free_count = static_cast<uint32_t>(
+              std::max<int64_t>(0, snapshot.local_surplus + snapshot.clean_count + snapshot.upload_count +
+                                       remote.free_slot_count - remote.releasing_slot_count)),
+          .margin_count = snapshot.wait.margin_count,
+          .is_releasing = snapshot.release_count + remote.releasing_slot_count > 0,
+          .is_evicting = snapshot.is_evicting};
+}
 
 }  // namespace
 
 SpaceManager::SpaceManager(ItemStore& store, PageTransfer& transfer, WaiterList& waiters)
     : store_(store),
       wait_queue_(store, waiters),
-      remote_tier_(store.get_geometry(), store.get_options(), store.get_log(), transfer),
-      releaser_(store),
-      index_maintainer_(store),
-      dictionary_maintainer_(store) {}
+      remote_tier_(store.get_geometry(), store.get_options(), store.get_log(), transfer) {
+  for (uint32_t index = 0; index < store.get_job_thread_count(); ++index)
+    free_thread_indexes_.push_back(store.get_options().worker_count + index);
+}
 
-MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now) {
-  store_.apply_due_flush(unix_now);
-  apply_changes(now);
-  if (unix_now != std::exchange(search_time_, unix_now)) {  // Items have expired.
-    local_search_.discard_result();
-    remote_search_.discard_result();
-    order_.reset_remote_cursor();  // Pages can have stopped draining.
+MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now,
+                                         absl::FunctionRef<MaintenanceStatus()> run_owner_step) {
+  std::unique_lock lock(mutex_);
+  now_ = std::max(now_, now);
+  unix_now_ = unix_now;
+  MaintenanceStatus status = std::max(run_bookkeeping(), run_owner_step());
+  if (free_thread_indexes_.empty()) return status;
+  const uint64_t step_number = ++step_number_;
+  const auto is_ready = [&](const ActiveJob& job) {
+    return !job.is_running && job.has_transfers && job.step_number < step_number;
+  };
+  for (auto job = std::ranges::find_if(jobs_, is_ready); job != jobs_.end();
+       job = std::ranges::find_if(jobs_, is_ready)) {
+    const Job::Progress progress = run_job(lock, job);
+    if (progress == Job::Progress::kAdvanced || progress == Job::Progress::kFinished)
+      return MaintenanceStatus::kWorking;
+    if (progress == Job::Progress::kPolling) status = std::max(status, MaintenanceStatus::kPolling);
   }
-  SpaceStatus status = get_status(now, unix_now);
-  if (status.remote.releasing_slot_count == 0) order_.reset_remote_cursor();
-  update_pressure(status);
-  status.wait = wait_decision_;
-  const MaintenanceConditions conditions{
-      .now = now,
-      .unix_now = unix_now,
-      .local_count = status.local_count,
-      .capacity_count = status.capacity_count,
-      .free_count = static_cast<uint32_t>(std::max<int64_t>(
-          0, status.local_surplus + status.remote_surplus - status.remote.releasing_slot_count)),
-      .margin_count = status.wait.margin_count,
-      .is_releasing = status.release_count + status.remote.releasing_slot_count > 0,
-      .is_evicting = now < eviction_time_ + kTurnoverDuration};
-  MaintenanceStatus result = index_maintainer_.run_step(conditions, store_.get_maintenance_state());
-  result = std::max(
-      result, releaser_.run_step(status, cleaner_ ? std::optional(cleaner_->get_handle().id) : std::nullopt));
-  if (result == MaintenanceStatus::kWorking) status = get_status(now, unix_now);
-  wait_decision_ = wait_queue_.decide_wait(status, is_full(status));
-  result = std::max(
-      {result, wait_queue_.wake_writers(status), lost_segments_.run_step(store_.get_maintenance_state())});
+  return std::max(status, start_next_job(lock));
+}
 
-  Segment* staged = order_.find_earliest(
-      Group::kOverflow, [&](const Segment& segment) { return segment.is_sealed() && is_cleanable(segment); });
-  const bool has_started_upload = staged != nullptr && try_start_upload(*staged, now);
-  if (has_started_upload) status = get_status(now, unix_now);
-  status.wait = wait_decision_;
-  status.is_writer_waiting = wait_queue_.has_blocked_writer(status.log);
-  if (const std::optional<Duration> wait = releaser_.update_owner_wait(status); wait && status.can_demote) {
-    status.wait.bypasses_network |= is_release_overdue(status, *wait);
-    result = std::max(result, MaintenanceStatus::kPolling);  // Nothing reports that a lender starts to lag.
+SpaceSnapshot SpaceManager::take_snapshot() const {
+  SpaceSnapshot snapshot = accountant_.take_snapshot(now_, unix_now_);
+  snapshot.is_evicting = now_ < eviction_time_ + kTurnoverDuration;
+  snapshot.is_writer_waiting = wait_queue_.has_blocked_writer(snapshot.log);
+  snapshot.pending_block_count = index_maintainer_.count_pending_blocks();
+  snapshot.eviction_run_count = eviction_run_count_;
+  snapshot.wait = wait_decision_;
+  inspector_.describe_findings(snapshot.findings);
+  snapshot.findings.can_compress = can_compress_;
+  JobTotals& totals = snapshot.jobs;
+  for (const ActiveJob& job : jobs_) {
+    totals.copying_count += job.kind >= JobKind::kKeepReadItems && job.has_transfers ? 1 : 0;
+    totals.demotion_count += job.kind == JobKind::kDemote ? 1 : 0;
+    totals.drop_count += job.kind == JobKind::kKeepReadItems ? 1 : 0;
+    totals.fetch_count += is_fetch(job.kind) ? 1 : 0;
+    totals.local_gain += job.local_gain;
+    totals.remote_gain += job.remote_gain;
   }
-  has_writer_waited_ |= status.can_demote && status.wait.bypasses_network;
-  unindexed_chains_.track_progress(status);
-  status.pending_block_count = index_maintainer_.count_pending_blocks();
-
-  if (update_clock(status) || has_started_upload) result = MaintenanceStatus::kWorking;
-  status.time = store_.get_clock().get_time();
-  const MaintenanceStatus cleaning_status = run_cleaning(status);
-  was_busy_ = cleaning_status == MaintenanceStatus::kWorking || has_started_upload;
-  if (compression_maintainer_.plan_work(conditions) && !was_busy_ && !status.is_writer_waiting)
-    result = std::max(result, compression_maintainer_.run_step(conditions, store_.get_maintenance_state()));
-  result = std::max({result, cleaning_status, dictionary_maintainer_.run_step(conditions),
-                     recency_maintainer_.run_step(status, eviction_time_)});
-  const bool has_deferred_work =
-      result == MaintenanceStatus::kIdle && store_.get_log().get_status().has_deferred_work;
-  return has_deferred_work ? MaintenanceStatus::kPolling : result;
+  return snapshot;
 }
 
-// An owner that is out of space would evict items within its size, so those of this tenant go first.
-bool SpaceManager::is_release_overdue(const SpaceStatus& status, Duration wait) const {
-  const RemoteStatus& remote = status.remote;
-  return remote.is_link_limited || wait >= (remote.is_throttled ? kMaxThrottledOwnerWait : kMaxOwnerWait) ||
-         status.now - upload_progress_time_ >= kMaxOwnerWait / 2;
-}
-
-// More free slots than its own read-backs can have made are new pages.
-bool SpaceManager::is_full(const SpaceStatus& status) const {
-  return status.now < remote_eviction_time_ + kTurnoverDuration &&
-         status.remote.free_slot_count <= status.remote_reserve_count + (2 * status.max_staged_count);
-}
-
-void SpaceManager::apply_changes(TimePoint now) {
+MaintenanceStatus SpaceManager::run_bookkeeping() {
+  store_.apply_due_flush(unix_now_);
+  apply_changes();
+  SpaceSnapshot snapshot = take_snapshot();
+  const uint32_t running_count =
+      std::ranges::count_if(jobs_, [](const ActiveJob& job) { return job.is_running && is_load(job.kind); });
+  accountant_.record_load(snapshot, running_count + (std::exchange(was_busy_, false) ? 1 : 0));
+  drop_released_copies(snapshot);
+  const RemoteStatus& remote = snapshot.remote;
+  const MaintenanceConditions conditions = make_conditions(snapshot);
+  can_compress_ = plan_compression(snapshot);
   ThreadState& state = store_.get_maintenance_state();
-  // Read first, so that the changes include every segment that this flush has reached.
-  if (const uint64_t sequence = store_.get_log().get_first_live_sequence();
-      sequence != std::exchange(first_live_sequence_, sequence)) {
-    has_flushed_segments_ = true;
-    next_inspected_id_ = kFirstSegmentId;
+  MaintenanceStatus status =
+      std::max({inspector_.run_step(snapshot), index_maintainer_.run_step(conditions, state),
+                lost_segments_.run_step(state), releaser_.run_step(snapshot)});
+  if (status == MaintenanceStatus::kWorking) snapshot = take_snapshot();
+
+  // More free slots than its own evictions can have made are new pages.
+  const bool is_full =
+      now_ < remote_eviction_time_ + kTurnoverDuration &&
+      remote.free_slot_count <= snapshot.remote_reserve_count + (2 * snapshot.max_staged_count);
+  wait_decision_ = wait_queue_.decide_wait(snapshot, is_full);
+  status = std::max(status, wait_queue_.wake_writers(snapshot));
+  // An owner that is out of space would evict items within its size, so those of this tenant go first.
+  if (const std::optional<Duration> wait = releaser_.update_owner_wait(snapshot)) {
+    wait_decision_.bypasses_network |=
+        !snapshot.can_demote || remote.is_link_limited || *wait >= kMaxOwnerWait;
+    if (!wait_decision_.bypasses_network) status = std::max(status, MaintenanceStatus::kPolling);
   }
-  const Log::Changes changes = store_.get_log().take_changes();
+  snapshot.is_writer_waiting = wait_queue_.has_blocked_writer(snapshot.log);
+  unindexed_chains_.track_progress(snapshot);
+  if (update_clock(snapshot)) status = MaintenanceStatus::kWorking;
+  snapshot.time = store_.get_clock().get_time();
+  return std::max({status, dictionary_maintainer_.run_step(conditions),
+                   recency_maintainer_.run_step(snapshot, eviction_time_)});
+}
+
+bool SpaceManager::plan_compression(const SpaceSnapshot& snapshot) {
+  MaintenanceConditions conditions = make_conditions(snapshot);
+  conditions.local_count -=
+      std::min(snapshot.optional_count, snapshot.local_count);  // It precedes write-behind.
+  // A refused step can leave garbage, whose compaction must not be the reason for a further one.
+  const bool has_changed = snapshot.log.free_slot_count > compression_refusal_.free_slot_count ||
+                           snapshot.log.client_segment_count != compression_refusal_.client_segment_count ||
+                           unix_now_ != compression_refusal_.time;
+  return compression_maintainer_.plan_work(conditions) && has_changed && !wait_queue_.has_parked_writer();
+}
+
+void SpaceManager::apply_changes() {
+  Log& log = store_.get_log();
+  const FinishedTransfers transfers = remote_tier_.finish_transfers(now_);
+  inspector_.check_flush();
+  const Log::Changes changes = log.take_changes();
   for (Segment* segment : changes.opened) {
-    segment->maintenance = {};
     order_.add_segment(*segment);
     compression_maintainer_.add_segment(*segment);
+    // An output has no entry until its job commits them.
+    segment->maintenance.is_claimed = segment->state == SegmentState::kRemote;
   }
   for (Segment* segment : changes.dropped) {
     order_.remove_segment(*segment);
     if (!lost_segments_.try_add_segment(*segment)) index_maintainer_.add_dropped_segment(*segment);
   }
-  FinishedTransfers transfers = remote_tier_.finish_transfers(now);
-  if (!transfers.uploads.empty() || remote_tier_.get_status(now).upload_count == 0)
-    upload_progress_time_ = now;
-  for (const FinishedUpload& upload : transfers.uploads) {
-    Segment* segment = store_.get_log().find_stored_segment(upload.segment);
-    if (segment == nullptr) continue;
-    segment->maintenance.is_claimed = false;
-    if (remote_tier_.try_drop_local_copy(*segment, now)) {
-      order_.move_to_remote(*segment);
-    } else {
-      remote_tier_.try_drop_remote_copies(*segment);
-    }
+  for (const SegmentHandle handle : changes.uncleaned) {
+    if (Segment* segment = log.find_stored_segment(handle)) order_.update_group(*segment);
   }
-  for (FinishedRead& read : transfers.reads) read_backs_.add_read(std::move(read));
-  store_.get_chains().free_released_chains([&](Chain& chain) {
+  for (const FinishedUpload& upload : transfers.uploads) {
+    Segment* segment = log.find_stored_segment(upload.segment);
+    if (segment == nullptr) continue;
+    if (releasing_count_ > 0 && remote_tier_.is_draining(*segment))
+      remote_tier_.try_drop_remote_copies(*segment);
+    order_.update_group(*segment);
+  }
+  std::ranges::copy(transfers.uploads, std::back_inserter(transfers_.uploads));
+  std::ranges::copy(transfers.reads, std::back_inserter(transfers_.reads));
+  bool has_running_reader = false;
+  for (ActiveJob& job : jobs_) {
+    if (!job.is_running) job.has_transfers = job.job->take_transfers(transfers_);
+    has_running_reader |= job.is_running && (job.kind == JobKind::kCompactRemote || is_fetch(job.kind));
+  }
+  if (!has_running_reader) transfers_ = {};
+
+  ThreadState& state = store_.get_maintenance_state();
+  store_.get_chains().free_released_chains(store_.get_epochs(), [&](Chain& chain) {
     store_.discard_chunks(chain, state);
     pinned_chains_.unpin_chain(chain);
   });
-  state.live_bytes.add(-store_.get_log().reclaim_slots());
-  staged_count_ = subtract_saturating<size_t>(order_.get_count(Group::kOverflow),
-                                              store_.get_log().get_status().overflow_head_count);
+  state.live_bytes.add(-log.reclaim_slots());
 }
 
-bool SpaceManager::try_start_upload(Segment& segment, TimePoint now) {
-  std::unique_ptr<UploadTicket> ticket = remote_tier_.try_reserve_upload(now);
-  segment.maintenance.is_claimed =
-      ticket &&
-      remote_tier_.try_start_upload(std::move(ticket), segment, store_.get_maintenance_state().sealer, now);
-  return segment.maintenance.is_claimed;
-}
-
-SpaceStatus SpaceManager::get_status(TimePoint now, UnixSeconds unix_now) const {
-  const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
-  SpaceStatus status{now,
-                     unix_now,
-                     store_.get_clock().get_time(),
-                     store_.get_log().get_status(),
-                     {},
-                     read_backs_.get_count()};
-  const LogStatus& log = status.log;
-  const RemoteStatus& remote = status.remote;
-  status.release_count = releaser_.get_page_count(log.page_count) * slots_per_page;
-  status.remote = remote_tier_.get_status(now, status.release_count);
-  status.local_count = (log.page_count * slots_per_page) - status.release_count;
-  const auto limit_pipeline = [&](double slot_count) {
-    return std::min(static_cast<uint32_t>(slot_count),
-                    std::max(kMaxPipelineSlots, kMaxPipelineBytes / store_.get_geometry().segment_bytes));
-  };
-  const auto get_reserve = [&](uint32_t slot_count, double max_share, double pressure) {
-    return 1 + limit_pipeline(slot_count * std::lerp(kMinReserveShare, max_share, pressure));
-  };
-  status.can_demote = remote.usable_slot_count > 0;
-  const double pressure = write_pressure_;
-  const double max_share = status.can_demote ? kMaxStagedShare : kMaxReserveShare;
-  status.writer_reserve_count = get_reserve(status.local_count, max_share, pressure);
-  status.optional_reserve_count = subtract_saturating(
-      status.writer_reserve_count, get_reserve(status.local_count, max_share, get_local_pressure(status)));
-  status.remote_reserve_count = get_reserve(remote.usable_slot_count, kMaxReserveShare, pressure);
-  status.reserve_count = Log::kSpareSlotCount + status.writer_reserve_count +
-                         dictionary_maintainer_.get_slot_count(status.local_count);
-  status.max_staged_count = std::max(1U, limit_pipeline(log.page_count * slots_per_page * kMaxStagedShare));
-  status.capacity_count =
-      status.local_count + (remote.page_count * slots_per_page) - status.reserve_count - (log.head_limit / 2);
-  if (status.can_demote) {
-    status.early_demotion_count =
-        std::min(count_unused_slots(status) / 2,
-                 get_reserve(status.local_count, max_share, 1) - status.writer_reserve_count);
+// A clean segment leaves a leased page that is being released without a transfer.
+void SpaceManager::drop_released_copies(const SpaceSnapshot& snapshot) {
+  if (snapshot.remote.releasing_slot_count <=
+      std::exchange(releasing_count_, snapshot.remote.releasing_slot_count))
+    return;
+  const auto clean_segments = order_.get_segments(Group::kClean);
+  for (Segment* segment : std::vector(clean_segments.begin(), clean_segments.end())) {
+    if (remote_tier_.is_draining(*segment) && remote_tier_.try_drop_remote_copies(*segment))
+      order_.update_group(*segment);
   }
-  status.local_surplus =
-      int64_t{log.free_slot_count} + log.draining_slot_count - status.reserve_count - status.release_count;
-  status.staged_count = staged_count_;
-  status.remote_surplus = int64_t{remote.free_slot_count} - remote.backlogged_slot_count -
-                          subtract_saturating(status.staged_count, remote.upload_count) +
-                          std::min<int64_t>(remote.directory_surplus, 0);
-  status.is_writer_waiting = wait_queue_.has_blocked_writer(log);
-  return status;
-}
-
-// The slots of both tiers, beyond their reserves, that are free or that compaction is certain to free.
-uint32_t SpaceManager::count_unused_slots(const SpaceStatus& status) const {
-  const RemoteStatus& remote = status.remote;
-  const uint32_t slot_count = status.local_count + remote.usable_slot_count;
-  const auto live_count =
-      static_cast<uint32_t>(static_cast<double>(store_.get_live_bytes()) /
-                            store_.get_geometry().segment_bytes / (1 - CacheUsage::kMaxGarbageShare));
-  return subtract_saturating(
-      std::max(subtract_saturating(status.log.free_slot_count + remote.free_slot_count, status.release_count),
-               subtract_saturating(slot_count,
-                                   live_count + store_.count_metadata_slots() + status.log.head_limit)),
-      status.reserve_count + status.remote_reserve_count + remote.releasing_slot_count);
-}
-
-// Writes alone would lower eviction_share_ only after the cleaner's budget had evicted items that fit.
-bool SpaceManager::has_overflow_ended(const SpaceStatus& status) const {
-  return static_cast<double>(status.local_surplus - status.early_demotion_count) >
-             kMinOverflowShare * status.local_count ||
-         (status.now >= eviction_time_ + kTurnoverDuration && utilization_ < kIdleUtilization);
-}
-
-void SpaceManager::update_pressure(const SpaceStatus& status) {
-  const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
-  const double elapsed_seconds = to_seconds(status.now - std::exchange(step_time_, status.now));
-  utilization_ =
-      std::lerp(was_busy_ ? 1 : 0, utilization_.load(), std::exp(-elapsed_seconds / kUtilizationSeconds));
-  has_writer_waited_ |= status.is_writer_waiting;
-  if (has_overflow_ended(status)) eviction_share_ = 0;
-  const uint64_t count = status.log.client_segment_count;
-  if (count == client_segment_count_) return;
-  client_segment_time_ = status.now;
-  const auto segment_count = static_cast<double>(count - std::exchange(client_segment_count_, count));
-  const double decay = std::exp(-segment_count / kPressureSegmentCount);
-  const uint64_t evicted_bytes = store_.get_counter(Counter::kEvictedBytes);
-  const double share = static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
-                       (segment_count * store_.get_geometry().segment_bytes);
-  // Over one turnover of the local slots, since compactions and evictions alternate in long runs.
-  eviction_share_ =
-      std::min(1.0, std::lerp(share, eviction_share_.load(), std::exp(-segment_count / status.local_count)));
-  write_pressure_ = std::lerp(has_writer_waited_ ? 1 : 0, write_pressure_.load(), decay);
-  has_writer_waited_ = false;
-  if (count >= reported_segment_count_ + slots_per_page &&
-      status.local_surplus < int64_t{kPressureFreePages} * slots_per_page) {
-    reported_segment_count_ = count;
-    store_.get_options().callbacks.report_memory_pressure();
-  }
-}
-
-// The part of write_pressure_ that may take the space of local items. It is 0 unless they can be demoted, or
-// the tenant evicts in any case, so that the pressure never starts an eviction.
-double SpaceManager::get_local_pressure(const SpaceStatus& status) const {
-  if (status.can_demote) return write_pressure_;
-  return write_pressure_ * std::clamp((eviction_share_ / kMinOverflowShare) - 1, 0.0, 1.0);
-}
-
-// The cleaner's budget: the share of a segment that each cleaning should free. Remote cleaning is limited by
-// the link as well as the CPU. The garbage that this tolerates costs fewer items than are evicted in any
-// case, so their refills cannot sustain it.
-double SpaceManager::get_min_yield(bool is_remote) const {
-  if (eviction_share_ < kMinOverflowShare) return 0;
-  return (is_remote ? write_pressure_.load() : get_cpu_pressure()) *
-         std::min<double>(eviction_share_, kMaxRequiredYield);
 }
 
 // Returns true if an epoch has passed.
-bool SpaceManager::update_clock(const SpaceStatus& status) {
-  const uint64_t capacity_bytes = uint64_t{status.capacity_count} * store_.get_geometry().segment_bytes;
-  const auto get_cutoff = [&](Group group) {
-    const Segment* segment =
-        order_.find_earliest(group, [&](const Segment& other) { return store_.get_log().is_live(other); });
-    return segment != nullptr ? std::min(status.time.epoch, segment->deadline.load()) : status.time.epoch;
+bool SpaceManager::update_clock(const SpaceSnapshot& snapshot) {
+  const auto get_cutoff = [&](std::initializer_list<Group> groups) {
+    EvictionEpoch cutoff = snapshot.time.epoch;
+    for (const Group group : groups) {
+      const Segment* segment =
+          order_.find_earliest(group, [&](const Segment& other) { return store_.get_log().is_live(other); });
+      if (segment != nullptr) cutoff = std::min(cutoff, segment->deadline.load());
+    }
+    return cutoff;
   };
-  const EvictionEpoch local_deadline = std::min(get_cutoff(Group::kClient), get_cutoff(Group::kSurvivor));
-  const EvictionEpoch cutoff =
-      std::min({local_deadline, get_cutoff(Group::kOverflow), get_cutoff(Group::kRemote)});
+  const EvictionEpoch local_deadline = get_cutoff({Group::kClient, Group::kSurvivor});
+  const EvictionEpoch cutoff = std::min(
+      local_deadline, get_cutoff({Group::kOverflow, Group::kUploading, Group::kClean, Group::kRemote}));
   store_.get_clock().set_cutoffs(cutoff, std::clamp(evicted_local_deadline_, cutoff, local_deadline));
-  const uint64_t index_bytes = uint64_t{store_.count_metadata_slots()} * store_.get_geometry().segment_bytes;
+  const uint64_t item_slot_count =
+      subtract_saturating(snapshot.capacity_count, store_.count_metadata_slots());
   if (!store_.get_clock().record_progress(store_.get_counter(Counter::kEvictedBytes), store_.get_live_bytes(),
-                                          subtract_saturating(capacity_bytes, index_bytes))) {
+                                          item_slot_count * store_.get_geometry().segment_bytes)) {
     return false;
   }
-  advance_epoch(status);
+  advance_epoch(snapshot);
   return true;
 }
 
-void SpaceManager::advance_epoch(const SpaceStatus& status) {
+void SpaceManager::advance_epoch(const SpaceSnapshot& snapshot) {
   store_.get_clock().advance_epoch();
   const EvictionTime time = store_.get_clock().get_time();
   // The policy compares the cache with an LRU of equally many items, so garbage and tags do not count.
   const uint64_t entry_count = store_.get_entry_count();
   const uint64_t tag_count =
-      entry_count * order_.get_count(Group::kRemote) / std::max(1U, status.capacity_count);
-  const uint64_t free_count = std::max<int64_t>(0, status.local_surplus + status.remote_surplus);
+      entry_count * order_.get_count(Group::kRemote) / std::max(1U, snapshot.capacity_count);
+  const uint64_t free_count =
+      std::max<int64_t>(0, snapshot.local_surplus + snapshot.clean_count + snapshot.get_remote_surplus());
   const uint64_t capacity_bytes =
       subtract_saturating(store_.get_live_bytes() + (entry_count * kIndexBytesPerEntry),
                           tag_count * kSealTagBytes) +
@@ -312,50 +231,288 @@ void SpaceManager::advance_epoch(const SpaceStatus& status) {
   store_.get_policy().advance_epoch({time.epoch, time.get_horizon(), capacity_bytes});
 }
 
-void SpaceManager::drop_segment(Segment& segment) {
-  order_.remove_segment(segment);
-  remote_tier_.drop_segment(segment, Cause::kCorrupted);
+// Each further job that copies needs spare slots. Writers get those back if no job can replace them.
+void SpaceManager::update_thread_demand(const SpaceSnapshot& snapshot, bool has_job) {
+  const uint32_t thread_count =
+      std::min(1 + static_cast<uint32_t>(accountant_.get_busy_count() / kMaxThreadUtilization),
+               store_.get_job_thread_count());
+  thread_demand_ = has_job ? thread_count : 1;
+  const bool is_stuck = !has_job && jobs_.empty() && snapshot.is_writer_waiting;
+  const uint32_t job_count =
+      std::clamp(snapshot.jobs.copying_count, is_stuck ? 1 : thread_count, store_.get_job_thread_count());
+  if (const uint32_t slot_count = (job_count - 1) * Log::kSpareSlotCount;
+      slot_count != snapshot.log.job_slot_count)
+    store_.get_log().set_job_slot_count(slot_count);
 }
 
-// Half of the ids are kept for segments that wait for a grace period or a sweep.
-uint32_t SpaceManager::get_page_limit() const {
-  return (1U << (kSegmentIdBits - 1)) / store_.get_geometry().slots_per_page;
+MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& lock) {
+  for (JobKinds refused_kinds; !free_thread_indexes_.empty();) {
+    SpaceSnapshot snapshot = take_snapshot();
+    if (needs_space(snapshot) || inspector_.has_idle_garbage()) selector_.find_candidates(snapshot);
+    const JobPlan plan = plan_next_job(snapshot, refused_kinds);
+    update_thread_demand(snapshot, plan.kind > JobKind::kAwaitLentPages);
+    if (plan.kind == JobKind::kAwaitLentPages) {
+      wait_queue_.await_lent_pages();
+      return MaintenanceStatus::kPolling;
+    }
+    if (plan.kind == JobKind::kNone) {
+      if (jobs_.empty()) inspector_.clear_idle_garbage();
+      // The end of a transfer requests maintenance, but neither a timeout nor a grace period does.
+      const bool is_polling = snapshot.is_writer_waiting || snapshot.log.has_deferred_work ||
+                              store_.get_chains().has_deferred_chains();
+      return is_polling ? MaintenanceStatus::kPolling : MaintenanceStatus::kIdle;
+    }
+    const size_t job_count = jobs_.size();
+    if (try_start_job(snapshot, plan)) {
+      if (jobs_.size() == job_count) return MaintenanceStatus::kWorking;
+      const Job::Progress progress = run_job(lock, std::prev(jobs_.end()));
+      if (progress == Job::Progress::kPolling) return MaintenanceStatus::kPolling;
+      if (progress != Job::Progress::kRefused) return MaintenanceStatus::kWorking;
+    }
+    refused_kinds.set(static_cast<size_t>(plan.kind));
+  }
+  return MaintenanceStatus::kIdle;
+}
+
+bool SpaceManager::try_start_job(const SpaceSnapshot& snapshot, const JobPlan& plan) {
+  switch (plan.kind) {
+    case JobKind::kDropCleanCopy: {
+      Segment* segment = selector_.find_clean_segment(snapshot);
+      if (segment != nullptr) drop_clean_copy(*segment);
+      return segment != nullptr;
+    }
+    case JobKind::kKeepReadItems:
+      return try_start_cleaner(plan.kind, selector_.find_clean_segment(snapshot), {CleaningGoal::kKeepRead});
+    case JobKind::kUpload: {
+      Segment* segment = selector_.find_staged_segment();
+      std::unique_ptr<UploadTicket> ticket =
+          segment != nullptr ? remote_tier_.try_reserve_upload(now_) : nullptr;
+      if (ticket == nullptr) return false;
+      order_.set_group(*segment, Group::kUploading);
+      add_job({plan.kind, std::make_unique<SegmentUploader>(*segment, std::move(ticket))});
+      return true;
+    }
+    case JobKind::kMove:
+      return remote_tier_.try_start_move(now_);
+    case JobKind::kExpire:
+      if (Segment* segment = inspector_.take_expired_segment(unix_now_)) {
+        store_.get_log().close_segment(*segment);
+        add_job({plan.kind, std::make_unique<ExpiryScanner>(*segment)});
+      }
+      return true;
+    case JobKind::kCompress:
+      add_job(
+          {plan.kind, std::make_unique<CompressionJob>(compression_maintainer_, make_conditions(snapshot))});
+      return true;
+    case JobKind::kCompactLocal:
+      return try_start_cleaner(plan.kind, selector_.get_local_garbage().front());
+    case JobKind::kDemote:
+      eviction_run_count_ = 0;
+      return try_start_cleaner(plan.kind, selector_.find_demotion_victim(snapshot, plan.is_required),
+                               selector_.plan_demotion());
+    case JobKind::kEvictLocal:
+    case JobKind::kEvictRemote:
+      return try_start_eviction(snapshot, plan.kind);
+    case JobKind::kCompactRemote:
+      return try_start_compactor(snapshot, plan);
+    case JobKind::kFetchGarbage:
+    case JobKind::kFetchReleased: {
+      // The inspection first drops the flushed segments that have no reader.
+      const auto is_eligible = [&](const Segment& segment) {
+        return segment.maintenance.is_listed && !segment.maintenance.is_claimed &&
+               (store_.get_log().is_live(segment) || !snapshot.findings.is_inspecting);
+      };
+      Segment* segment = plan.kind == JobKind::kFetchGarbage
+                             ? selector_.get_remote_garbage().front()
+                             : remote_tier_.find_segment_to_release(now_, is_eligible);
+      return segment != nullptr && remote_tier_.can_read(*segment, now_) &&
+             try_start_cleaner(plan.kind, segment);
+    }
+    default:
+      return false;
+  }
+}
+
+bool SpaceManager::try_start_cleaner(JobKind kind, Segment* segment, const CleaningPlan& plan) {
+  if (segment == nullptr) return false;
+  store_.get_log().close_segment(*segment);
+  ActiveJob job{kind, std::make_unique<SegmentCleaner>(store_.get_log(), *segment, plan), plan.goal};
+  if (kind != JobKind::kKeepReadItems)
+    job.local_gain = kind == JobKind::kDemote || kind == JobKind::kEvictLocal
+                         ? 1
+                         : selector_.get_garbage_share(*segment) - (is_fetch(kind) ? 1 : 0);
+  job.remote_gain = (is_fetch(kind) ? 1 : 0) - (kind == JobKind::kDemote ? 1 : 0);
+  add_job(std::move(job));
+  return true;
+}
+
+bool SpaceManager::try_start_eviction(const SpaceSnapshot& snapshot, JobKind kind) {
+  if (snapshot.findings.has_flushed_segments && inspector_.run_step(snapshot) == MaintenanceStatus::kWorking)
+    return true;
+  if (unindexed_chains_.discard_excess(snapshot)) {
+    selector_.discard_candidates();
+    return true;
+  }
+  Segment* segment =
+      kind == JobKind::kEvictLocal ? selector_.find_local_victim() : selector_.find_remote_victim(snapshot);
+  if (segment == nullptr) return false;
+  const CleaningPlan plan = selector_.plan_eviction(snapshot, *segment);
+  eviction_time_ = now_;
+  if (kind == JobKind::kEvictRemote) {
+    remote_eviction_time_ = now_;
+    add_job({.kind = kind,
+             .job = std::make_unique<DirectoryCleaner>(*segment, plan),
+             .goal = plan.goal,
+             .remote_gain = 1});
+    return true;
+  }
+  ++eviction_run_count_;
+  if (!snapshot.can_await_uploads()) evicted_local_deadline_ = segment->deadline;
+  return try_start_cleaner(kind, segment, plan);
+}
+
+bool SpaceManager::try_start_compactor(const SpaceSnapshot& snapshot, const JobPlan& plan) {
+  std::vector<std::unique_ptr<UploadTicket>> tickets;
+  while (tickets.size() < plan.output_count) {
+    if (tickets.emplace_back(remote_tier_.try_reserve_upload(now_)) == nullptr) return false;
+  }
+  std::vector<Segment*> sources;
+  // The tickets have left the free slots already.
+  auto gain = static_cast<double>(tickets.size());
+  for (size_t index = 0; Segment * segment : selector_.get_remote_garbage().first(plan.source_count)) {
+    const double share = snapshot.findings.remote_garbage_shares[index++];
+    if (share < 1 && !remote_tier_.can_read(*segment, now_)) return false;
+    sources.push_back(segment);
+    gain += share;
+  }
+  add_job({.kind = plan.kind,
+           .job = std::make_unique<RemoteCompactor>(sources, std::move(tickets)),
+           .remote_gain = gain});
+  return true;
+}
+
+void SpaceManager::add_job(ActiveJob job) {
+  for (const JobResult::Source& source : job.job->get_result().sources)
+    store_.get_log().get_segment(source.handle.id).maintenance.is_claimed = true;
+  jobs_.push_back(std::move(job));
+}
+
+void SpaceManager::drop_clean_copy(Segment& segment) {
+  // A directory has no such list.
+  if (std::vector<ExpiringRecord>& records = segment.maintenance.expiring_records; !records.empty())
+    segment.schedule_expiry_scan(std::exchange(records, {}).back().expiry);
+  if (!remote_tier_.try_drop_local_copy(segment, now_)) remote_tier_.try_drop_remote_copies(segment);
+  order_.update_group(segment);
+}
+
+JobContext SpaceManager::make_context(const SpaceSnapshot& snapshot, const ActiveJob& job,
+                                      ThreadState& state) {
+  // Pinned chains stay in the tier that is being cleaned, which has to free slots all the same.
+  const bool is_remote = is_fetch(job.kind) || job.kind == JobKind::kEvictRemote;
+  const uint32_t pinnable_count =
+      subtract_saturating(snapshot.local_count, snapshot.reserve_count + store_.count_metadata_slots()) +
+      (is_remote ? snapshot.remote.usable_slot_count : 0);
+  const bool has_other_copier = std::ranges::any_of(jobs_, [](const ActiveJob& other) {
+    return other.is_running && other.kind >= JobKind::kKeepReadItems;
+  });
+  const int64_t coming_count = snapshot.log.reclaiming_slot_count + snapshot.pending_block_count +
+                               snapshot.clean_count - snapshot.jobs.drop_count +
+                               (snapshot.can_await_uploads() ? snapshot.count_uploads() : 0);
+  return {
+      .store = store_,
+      .remote_tier = remote_tier_,
+      .pinned_chains = pinned_chains_,
+      .state = state,
+      .now = now_,
+      .unix_now = unix_now_,
+      .time = snapshot.time,
+      .max_pinned_bytes = static_cast<uint64_t>(PinnedChains::kMaxShare * pinnable_count) *
+                          store_.get_geometry().segment_bytes,
+      .can_demote = snapshot.can_await_uploads() || (snapshot.can_demote && job.kind == JobKind::kDemote),
+      .has_local_space = snapshot.local_surplus > int64_t{snapshot.log.head_limit} + snapshot.optional_count,
+      .has_spare_slots = snapshot.log.free_slot_count >= Log::kSpareSlotCount,
+      .can_wait = coming_count > 0 || has_other_copier,
+  };
+}
+
+Job::Progress SpaceManager::run_job(std::unique_lock<std::mutex>& lock, std::list<ActiveJob>::iterator job) {
+  const uint32_t thread_index = free_thread_indexes_.back();
+  const SpaceSnapshot snapshot = take_snapshot();
+  const JobContext context = make_context(snapshot, *job, store_.get_worker_state(thread_index));
+  free_thread_indexes_.pop_back();
+  job->is_running = true;
+  store_.get_epochs().enter_section(thread_index);
+  lock.unlock();
+  const Job::Progress progress = job->job->run_step(context);
+  store_.get_epochs().leave_section(thread_index);
+  lock.lock();
+  free_thread_indexes_.push_back(thread_index);
+  job->is_running = false;
+  job->step_number = step_number_;
+  was_busy_ |=
+      is_load(job->kind) && (progress == Job::Progress::kAdvanced || progress == Job::Progress::kFinished);
+  if (job->kind == JobKind::kCompress && progress == Job::Progress::kRefused)
+    compression_refusal_ = {snapshot.log.free_slot_count, snapshot.log.client_segment_count, unix_now_};
+  if (progress < Job::Progress::kFinished) {
+    job->has_transfers = job->job->take_transfers(transfers_);
+  } else {
+    finish_job(snapshot, *job);
+    jobs_.erase(job);
+  }
+  return progress;
+}
+
+void SpaceManager::finish_job(const SpaceSnapshot& snapshot, const ActiveJob& job) {
+  // The damage of a segment that fails verification this often is at the lender, and not on the way.
+  constexpr uint8_t kMaxDamagedReadCount = 3;
+  using Outcome = JobResult::Outcome;
+  Log& log = store_.get_log();
+  const JobResult& result = job.job->get_result();
+  bool has_yield = true;
+  if (job.kind >= JobKind::kCompactRemote)
+    has_yield = selector_.record_result(snapshot, job.goal,
+                                        is_fetch(job.kind) || job.kind <= JobKind::kEvictRemote, result);
+  for (const SegmentHandle handle : result.outputs) {
+    if (Segment* segment = log.find_stored_segment(handle)) segment->maintenance.is_claimed = false;
+  }
+  for (const auto& [handle, outcome] : result.sources) {
+    Segment* segment = log.find_stored_segment(handle);
+    if (segment == nullptr || !segment->maintenance.is_listed) continue;
+    Segment::MaintenanceState& state = segment->maintenance;
+    state.is_claimed = false;
+    state.needs_local_slots |= outcome == Outcome::kNeedsLocalSlots;
+    // Nothing is older, so only time can make an item due.
+    if (job.goal == CleaningGoal::kEvict && !has_yield && segment->deadline >= snapshot.time.epoch)
+      advance_epoch(snapshot);
+    // Entries can still refer to a flushed segment. If the flush has interrupted the job, the inspection
+    // decides whether the segment stays for its readers.
+    if (outcome == Outcome::kEmptied && log.is_live(*segment)) {
+      order_.remove_segment(*segment);
+      remote_tier_.free_segment(*segment, snapshot.remote_reserve_count + snapshot.staged_count);
+    } else if (outcome == Outcome::kEmptied ||
+               (outcome == Outcome::kDamaged && ++state.damaged_read_count >= kMaxDamagedReadCount)) {
+      order_.remove_segment(*segment);
+      remote_tier_.drop_segment(*segment, Cause::kCorrupted);
+    } else if (job.kind == JobKind::kEvictRemote) {
+      order_.set_deadline(*segment, std::min(std::max(result.survivor_deadline, segment->deadline + 1),
+                                             store_.get_clock().get_time().epoch));
+    } else if (job.kind == JobKind::kKeepReadItems && log.is_live(*segment)) {
+      drop_clean_copy(*segment);
+    } else {
+      order_.update_group(*segment);
+      if (job.kind == JobKind::kExpire) inspector_.check_garbage(*segment);
+    }
+  }
 }
 
 CacheUsage SpaceManager::get_usage(TimePoint now) const {
-  const SpaceStatus status = get_status(now, 0);
-  const Geometry& geometry = store_.get_geometry();
-  const auto count_pages = [&](int64_t slot_count) {
-    return static_cast<uint32_t>(std::max<int64_t>(slot_count, 0) / geometry.slots_per_page);
-  };
-  const float head_count = static_cast<float>(status.log.head_limit) / 2;  // Each is half empty.
-  const float local_overhead = static_cast<float>(status.reserve_count) + head_count;
-  const float remote_overhead = local_overhead + static_cast<float>(status.remote_reserve_count) + head_count;
-  // Items are evicted to restore it. An empty tier can be returned whole.
-  const uint32_t remote_reserve_count =
-      std::min(status.remote_reserve_count,
-               subtract_saturating(status.remote.usable_slot_count, status.remote.free_slot_count));
-  const uint32_t index_block_count = store_.count_metadata_slots();
-  CacheUsage usage{
-      .local_pages = status.log.page_count,
-      .remote_pages = status.remote.page_count,
-      .index_pages = count_pages(index_block_count + geometry.slots_per_page - 1),
-      .free_local_pages = count_pages(status.local_surplus + status.release_count),
-      .free_remote_pages =
-          count_pages(status.remote_surplus + status.remote.backlogged_slot_count - remote_reserve_count),
-      .min_local_pages = get_min_tenant_pages(store_.get_options().size_pages),
-      .max_remote_pages = subtract_saturating(get_page_limit(), status.log.page_count),
-      .local_overhead_pages = local_overhead / static_cast<float>(geometry.slots_per_page),
-      .remote_overhead_pages = remote_overhead / static_cast<float>(geometry.slots_per_page),
-      .index_bytes = uint64_t{index_block_count} * geometry.segment_bytes,
-      .item_count = store_.get_entry_count(),
-      .live_bytes = store_.get_live_bytes(),
-  };
+  const SpaceSnapshot snapshot = accountant_.take_snapshot(now, 0);
+  CacheUsage usage = accountant_.get_usage(snapshot);
   usage.compression_saved_bytes =
-      std::llround(static_cast<double>(usage.live_bytes) * saved_bytes_per_live_byte_);
+      std::llround(static_cast<double>(usage.live_bytes) * inspector_.get_saved_ratio());
   usage.dictionary_bytes = store_.get_compressor().get_dictionaries().get_memory_bytes();
   usage.dictionary_count = store_.get_compressor().get_dictionaries().get_dictionary_count();
-  usage.has_waiting_writer = status.is_writer_waiting;
+  usage.has_waiting_writer = wait_queue_.has_blocked_writer(snapshot.log);
   usage.has_slow_uploads = wait_queue_.has_slow_uploads(now);
   return usage;
 }

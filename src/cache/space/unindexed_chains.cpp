@@ -19,23 +19,23 @@ constexpr size_t kChainsPerEviction = 256;
 
 }  // namespace
 
-void UnindexedChains::track_progress(const SpaceStatus& status) {
-  const Duration elapsed = status.now - std::exchange(step_time_, status.now);
-  if (!std::exchange(was_writer_waiting_, status.is_writer_waiting))
+void UnindexedChains::track_progress(const SpaceSnapshot& snapshot) {
+  const Duration elapsed = snapshot.now - std::exchange(step_time_, snapshot.now);
+  if (!std::exchange(was_writer_waiting_, snapshot.is_writer_waiting))
     clock_ += std::min(elapsed, kMaxStallClockStep);
-  if (status.now < refresh_time_ + kRefreshInterval) return;
-  refresh_time_ = status.now;
+  if (snapshot.now < refresh_time_ + kRefreshInterval) return;
+  refresh_time_ = snapshot.now;
   refresh_chains();
 }
 
-bool UnindexedChains::discard_excess(const SpaceStatus& status) {
+bool UnindexedChains::discard_excess(const SpaceSnapshot& snapshot) {
   if (skipped_eviction_count_++ < chains_.size() / kChainsPerEviction) return false;
   skipped_eviction_count_ = 0;
   refresh_chains();
   const std::vector<ChainId> ids = list_discardable_chains();
   if (ids.empty()) return false;
   double excess_bytes =
-      -PinnedChains::kMaxShare * status.capacity_count * store_.get_geometry().segment_bytes;
+      -PinnedChains::kMaxShare * snapshot.capacity_count * store_.get_geometry().segment_bytes;
   for (const ChainId id : ids) excess_bytes += chains_.at(id).value_bytes;
   bool has_discarded = false;
   // The last one stays until it is due, since one value can exceed the share.

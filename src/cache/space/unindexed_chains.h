@@ -10,8 +10,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "cache/space/pinned_chains.h"
-#include "cache/space/space_status.h"
+#include "cache/cleaner/pinned_chains.h"
+#include "cache/space/space_snapshot.h"
 #include "cache/store/item_store.h"
 
 namespace memtide {
@@ -22,9 +22,9 @@ class UnindexedChains {
       : store_(store), pinned_chains_(pinned_chains) {}
 
   // Call in every step.
-  void track_progress(const SpaceStatus& status);
+  void track_progress(const SpaceSnapshot& snapshot);
   // Call before an eviction. Returns true if it has turned the chains beyond the share into garbage.
-  bool discard_excess(const SpaceStatus& status);
+  bool discard_excess(const SpaceSnapshot& snapshot);
 
  private:
   struct Progress {

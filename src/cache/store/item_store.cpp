@@ -16,11 +16,11 @@ uint64_t sum_over_threads(const std::vector<ThreadState>& states, auto get_threa
   return std::max<int64_t>(sum, 0);  // The threads' values are not read at one instant.
 }
 
-// The workers, and the threads that run maintenance jobs. Each job needs a spare slot.
+// The workers, and the threads that run maintenance jobs.
 uint32_t count_threads(const CacheOptions& options, const Geometry& geometry) {
-  constexpr uint32_t kSlotsPerJobThread = 256;
-  return options.worker_count + std::clamp(options.size_pages * geometry.slots_per_page / kSlotsPerJobThread,
-                                           1U, options.maintenance_thread_count);
+  return options.worker_count +
+         std::clamp(options.size_pages * geometry.slots_per_page / options.slots_per_job_thread, 1U,
+                    options.maintenance_thread_count);
 }
 
 std::vector<SlotIndex> allocate_empty_index(const Geometry& geometry, Log& log) {
@@ -258,6 +258,12 @@ std::string_view ItemStore::find_local_value(const Chunk& chunk) const {
   // Read last: a reused id gets its sequence first.
   if (segment.sequence != chunk.sequence) return {};
   return {address + chunk.offset + kChunkHeaderBytes, chunk.value_bytes};
+}
+
+void ItemStore::replace_chunk(Chain& chain, std::span<const Chunk> copies) {
+  const auto* next = chain.chunks.erase(chain.find_chunk(copies.front().value_offset));
+  chain.chunks.insert(next, copies.begin(), copies.end());
+  if (chain.compression.is_compressed()) add_compressed_chunks(chain, copies);
 }
 
 void ItemStore::add_compressed_chunks(const Chain& chain, std::span<const Chunk> chunks) {

@@ -149,6 +149,8 @@ class ItemStore {
 
   // The chunk's part of the value. Empty unless it is in a live local segment.
   std::string_view find_local_value(const Chunk& chunk) const;
+  // Replaces the chunk that starts with the first of `copies`, which are live. The caller makes it garbage.
+  void replace_chunk(Chain& chain, std::span<const Chunk> copies);
   // Calls Log::add_compressed_value for `chunks`, which are live and of the compressed `chain`.
   void add_compressed_chunks(const Chain& chain, std::span<const Chunk> chunks);
   // Copies the whole value of `chain`. `find_remote_value` returns at least the bytes of a chunk that is not

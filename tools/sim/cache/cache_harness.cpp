@@ -17,6 +17,8 @@ CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<Metada
   std::iota(released_local_pages_.begin(), released_local_pages_.end(), options.local_pages);
   CacheOptions cache_options{.size_pages = options.local_pages,
                              .worker_count = options.worker_count,
+                             .maintenance_thread_count = options.job_thread_count,
+                             .slots_per_job_thread = 1,
                              .secret = options.seed,
                              .runs_in_virtual_time = true,
                              .metadata_budget = std::move(metadata_budget)};
@@ -92,7 +94,6 @@ void CacheHarness::finish_maintenance() {
 }
 
 bool CacheHarness::run_maintenance_step() {
-  const std::scoped_lock lock(maintenance_mutex_);
   const MaintenanceStatus status = cache_->run_maintenance(get_time(), get_unix_time());
   return status == MaintenanceStatus::kWorking ||
          (status == MaintenanceStatus::kPolling && !cache_->has_stalled_writer());

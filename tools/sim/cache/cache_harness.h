@@ -20,6 +20,7 @@ struct HarnessOptions {
   uint32_t remote_pages = 0;
   uint32_t spare_pages = 0;  // Count as released, so that restore_local_pages adds them.
   uint32_t worker_count = 1;
+  uint32_t job_thread_count = 1;  // However small the tenant is.
   uint64_t seed = 1;
   bool compresses_values = false;
 };
@@ -72,7 +73,6 @@ class CacheHarness {
   std::atomic<int64_t> milliseconds_{0};
   std::atomic<bool> is_maintenance_requested_{false};
 
-  std::mutex maintenance_mutex_;
   std::mutex tracker_mutex_;  // Keeps leases and recalls in order.
   mutable std::mutex mutex_;
   std::vector<PageIndex> released_local_pages_;
