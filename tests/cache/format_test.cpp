@@ -24,6 +24,19 @@ TEST(IndexEntryTest, HoldsTheLastRecordAndTheLastChain) {
   }
 }
 
+TEST(IndexEntryTest, ChangesItsHistoryAndItsAddressSeparately) {
+  const IndexEntry first{.tagged_offset = 1234, .segment = 5678, .size_class = 63};
+  const IndexEntry second{.tagged_offset = 4321, .segment = 8765, .size_class = 1};
+  const IndexEntry expected{.tagged_offset = 4321,
+                            .segment = 8765,
+                            .size_class = 1,
+                            .is_referenced = 1,
+                            .item_class = 6,
+                            .access_epoch = 127};
+  EXPECT_EQ(first.with_history(/*referenced=*/true, 6, 127).move_to(second), expected);
+  EXPECT_EQ(expected.with_history(/*referenced=*/false, 0, 0), second);
+}
+
 TEST(IndexEntryTest, TheSizeBoundExceedsEverySizeByAtMostAQuarter) {
   for (uint32_t bytes = 32; bytes <= kMiB; ++bytes) {
     const uint32_t bound = IndexEntry::make_for_record(kFirstSegmentId, 0, bytes).get_size_bound();

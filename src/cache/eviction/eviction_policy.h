@@ -33,6 +33,8 @@ class EvictionPolicy {
   // Whether record_events needs the event. It does not need a hit that changes neither the item's class nor
   // its epoch. Lock-free.
   bool is_sampled(const AccessEvent& event) const { return table_.get_sampler().is_sampled(event); }
+  // For is_sampled of an event other than a hit.
+  [[gnu::always_inline]] void prefetch_key(uint64_t hash) const { table_.get_sampler().prefetch_key(hash); }
   // Does not wait for another thread's work on the shadow table.
   void record_events(std::span<const AccessEvent> events, UnixSeconds now);
 

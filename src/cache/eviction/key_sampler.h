@@ -13,6 +13,7 @@
 #include <cstdint>
 #include <ranges>
 
+#include "base/prefetch.h"
 #include "cache/eviction/access_event.h"
 #include "cache/eviction/reuse_histogram.h"
 
@@ -55,6 +56,10 @@ class KeySampler {
     if (event.kind == AccessEvent::Kind::kHit) return false;
     const KeyFingerprint key = get_fingerprint(event.hash);
     return (load_relaxed(filter_[key % kFilterWordCount]) & get_filter_mask(key)) == get_filter_mask(key);
+  }
+
+  [[gnu::always_inline]] void prefetch_key(uint64_t hash) const {
+    prefetch_line(&filter_[get_fingerprint(hash) % kFilterWordCount]);
   }
 
   SampleLevel get_level(int size_bin) const { return levels_[size_bin]; }

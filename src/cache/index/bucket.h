@@ -39,8 +39,7 @@ class IndexSlot {
   }
   // `entry` has this tag or none.
   void store_entry(Tag tag, IndexEntry entry) {
-    entry.tagged_offset |= tag >> 16;
-    entry_.store(entry, std::memory_order_release);
+    entry_.store(IndexEntry::from_bits(entry.get_bits() | (tag >> 16)), std::memory_order_release);
     get_short_tag().store(static_cast<uint16_t>(tag), std::memory_order_release);
   }
   void clear() { store_entry(0, {}); }
@@ -106,14 +105,14 @@ class Candidates {
       const int bit = std::countr_zero(mask_);
       mask_ &= mask_ - 1;
       slot_ = &(bit < 8 ? first_bucket_ : second_bucket_)->slots[bit & 7];
-      entry_ = slot_->load_entry();
-      if ((entry_.tagged_offset ^ entry_tag_) <= offset_mask_ && !entry_.is_empty()) return true;
+      entry_bits_ = slot_->load_entry().get_bits();
+      if (((entry_bits_ % (1U << kTaggedOffsetBits)) ^ entry_tag_) <= offset_mask_ && entry_bits_ != 0) return true;
     }
     return false;
   }
 
   IndexSlot& get_slot() const { return *slot_; }
-  IndexEntry get_entry() const { return entry_; }
+  IndexEntry get_entry() const { return IndexEntry::from_bits(entry_bits_); }
 
  private:
   Bucket* first_bucket_;
@@ -122,7 +121,7 @@ class Candidates {
   uint32_t offset_mask_;
   uint32_t mask_;
   IndexSlot* slot_ = nullptr;
-  IndexEntry entry_{};
+  uint64_t entry_bits_ = 0;
 };
 
 }  // namespace memtide

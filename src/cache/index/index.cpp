@@ -52,7 +52,7 @@ Index::Index(IndexGeometry geometry, char* base, std::span<const uint32_t> block
 }
 
 IndexSlot* Index::find_slot(uint64_t hash, IndexEntry entry) const {
-  entry.tagged_offset |= get_tag(hash) >> 16;
+  entry = IndexEntry::from_bits(entry.get_bits() | (get_tag(hash) >> 16));
   for (Candidates candidates = find_candidates(hash); candidates.find_next();) {
     if (candidates.get_entry().has_address_of(entry)) return &candidates.get_slot();
   }
@@ -90,7 +90,7 @@ IndexSlot* Index::vacate_slot(const Table& table, uint32_t shard, Bucket& bucket
   for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
     const BucketPair buckets = get_buckets(table, shard, bucket.slots[index].get_tag(offset_mask_));
     alternatives[index] = buckets[0] == &bucket ? buckets[1] : buckets[0];
-    __builtin_prefetch(alternatives[index]);
+    prefetch_line(alternatives[index]);
   }
   for (uint32_t index = 0; index < Bucket::kSlotCount; ++index) {
     if (IndexSlot* target = vacate_slot(table, shard, *alternatives[index], move_count - 1)) {

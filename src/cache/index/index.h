@@ -73,8 +73,8 @@ class Index {
   // Prefetches both buckets and the shard's lock.
   [[gnu::always_inline]] BucketPair prefetch_for_update(uint64_t hash) {
     const BucketPair buckets = get_buckets(hash);
-    prefetch_for_write(buckets[0]);
-    prefetch_for_write(buckets[1]);
+    prefetch_line(buckets[0]);
+    prefetch_line(buckets[1]);
     prefetch_for_write(&get_lock(hash));
     return buckets;
   }

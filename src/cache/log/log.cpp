@@ -123,7 +123,7 @@ Log::HeadSet& Log::get_head_set(const Placement& placement) {
   } while (!segment.write_offset.compare_exchange_weak(offset, offset + byte_count));
   char* address = get_slot_address(segment.slot) + offset;
   if (byte_count <= kAppendPrefetchDistance) {
-    prefetch_range<PrefetchIntent::kWrite>(address, kAppendPrefetchDistance, byte_count);
+    prefetch_range(address, kAppendPrefetchDistance, byte_count);
   }
   return {&segment, offset, byte_count, address};
 }

@@ -9,6 +9,8 @@
 #include "base/arithmetic.h"
 #include "base/hash.h"
 
+#include "base/prefetch.h"
+
 namespace memtide {
 namespace {
 
@@ -98,8 +100,8 @@ void RecordDirectories::prefetch_record(const Segment& segment, uint32_t offset)
   const Directory directory(get_address(segment.directory), segment);
   if (directory.get_entries().empty() || offset >= segment.get_used_bytes()) return;
   const Entry* entry = &directory.get_entries()[directory.estimate_index(offset)];
-  __builtin_prefetch(entry);
-  __builtin_prefetch(entry + 1);  // Its offset ends the record.
+  prefetch_line(entry);
+  prefetch_line(entry + 1);  // Its offset ends the record.
 }
 
 std::vector<DirectoryRecord> RecordDirectories::list_records(const Segment& segment) const {

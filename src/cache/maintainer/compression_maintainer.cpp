@@ -99,8 +99,7 @@ CompressionMaintainer::Progress CompressionMaintainer::compress_records(Cursor& 
       return Progress::kAdvanced;
     const Record record(records.data() + cursor.offset);
     if (record.get_size() < kScanPrefetchDistance / 2)
-      prefetch_range<PrefetchIntent::kRead>(records.data(), cursor.offset + kScanPrefetchDistance,
-                                            record.get_size());
+      prefetch_range(records.data(), cursor.offset + kScanPrefetchDistance, record.get_size());
     if (!compressor.compress_record(segment, cursor.offset, record)) return Progress::kOutOfSlots;
     cursor.offset += record.get_size();
   }

@@ -29,17 +29,16 @@ struct EvictionTime {
   }
 
   IndexEntry apply_hit(IndexEntry entry) const {
-    entry.item_class = eviction::classify_hit(entry.item_class, entry.access_epoch != get_access_epoch());
-    entry.access_epoch = get_access_epoch();
-    entry.is_referenced = 1;
-    return entry;
+    return entry.with_history(
+        /*referenced=*/true,
+        eviction::classify_hit(entry.item_class, entry.access_epoch != get_access_epoch()),
+        get_access_epoch());
   }
 
   // Returns `entry` after a conditional update has used its item. Unlike a hit, that is no read.
   IndexEntry apply_update(IndexEntry entry) const {
-    IndexEntry updated = apply_hit(entry);
-    if (entry.item_class < eviction::kReadAtOnce) updated.item_class = eviction::kUpdated;
-    return updated;
+    if (entry.item_class >= eviction::kReadAtOnce) return apply_hit(entry);
+    return entry.with_history(/*referenced=*/true, eviction::kUpdated, get_access_epoch());
   }
 
   // A write outlives the segments that are being evicted. No deadline is later than `epoch`, so every item is

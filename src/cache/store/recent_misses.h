@@ -7,6 +7,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/prefetch.h"
+
 namespace memtide {
 
 class RecentMisses {
@@ -17,6 +19,7 @@ class RecentMisses {
     if ((fingerprints & kFingerprintMask) != get_fingerprint(hash))
       set.store((fingerprints << kFingerprintBits) | get_fingerprint(hash), std::memory_order_relaxed);
   }
+  [[gnu::always_inline]] void prefetch_key(uint64_t hash) const { prefetch_line(&sets_[get_index(hash)]); }
   bool has_key(uint64_t hash) const {
     const uint64_t fingerprints = sets_[get_index(hash)].load(std::memory_order_relaxed);
     bool is_found = false;

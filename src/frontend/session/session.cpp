@@ -16,6 +16,7 @@ using WriteDecision = WriteSequencer::WriteDecision;
 // Each takes about as long as copying this much.
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
+constexpr size_t kOperationsPerDeadlineCheck = 8;
 // Bounds the time that a sample of the backlog takes.
 constexpr size_t kMaxBacklogRequests = 32 * 1024;
 constexpr uint8_t kMaxFailedAuthentications = 8;  // Of one connection.
@@ -261,7 +262,9 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       call.progress.work_bytes += result.item.get_value_bytes();
     }
     encode_reply(requests[index++], operation, result, call.unix_now, call.output);
-    call.check_deadline();
+    // Reading the clock costs 3% of a small write.
+    if (index % kOperationsPerDeadlineCheck == 0 || result.item.get_value_bytes() >= kKiB)
+      call.check_deadline();
     if (result.item.chain != nullptr) download_ = ValueDownload::start_chain(call, result.item);
   }
   if (!download_) download_ = ValueDownload::start_frame(call, access);

@@ -15,7 +15,8 @@ inline IndexEntry classify_write(const AccessContext& context, const Operation& 
   } else {
     history.replaced_class = static_cast<eviction::ItemClass>(replaced_entry.item_class);
   }
-  return {.item_class = eviction::classify_write(history), .access_epoch = context.time.get_access_epoch()};
+  return IndexEntry{}.with_history(/*referenced=*/false, eviction::classify_write(history),
+                                   context.time.get_access_epoch());
 }
 
 inline WriterKind classify_writer(const AccessContext& context, const Operation& operation) {
