@@ -175,10 +175,10 @@ TEST(CompressionBackoffTest, SkipsNothingWhileOneValueInTenCompresses) {
 
 // Returns true if the value was copied from the cache.
 bool expect_value(DecodedValueCache& cache, std::string_view stored, std::string_view expected_value,
-                  const DecodingDictionary* dictionary = nullptr) {
+                  const DecodingDictionary* dictionary = nullptr, uint64_t owner = 1) {
   const ValueFrame frame = parse_frame(stored).value();
   std::string value(frame.plain_bytes, '\0');
-  const DecodedValueCache::Outcome outcome = cache.decode_value(frame, dictionary, value.data());
+  const DecodedValueCache::Outcome outcome = cache.decode_value(owner, frame, dictionary, value.data());
   EXPECT_TRUE(outcome != DecodedValueCache::Outcome::kMalformed && value == expected_value);
   return outcome == DecodedValueCache::Outcome::kCopied;
 }
@@ -205,6 +205,16 @@ TEST(DecodedValueCacheTest, ServesHotValuesAndNeverAnotherOne) {
   EXPECT_GE(count_copies(0), 600);
   std::vector<std::jthread> threads(4);
   for (uint64_t seed = 0; std::jthread & thread : threads) thread = std::jthread(count_copies, ++seed);
+}
+
+TEST(DecodedValueCacheTest, ServesNoValueOfAnotherOwner) {
+  const std::string value(1000, 'x');
+  const std::string stored(encode_frame(value, 0, nullptr).value());
+  DecodedValueCache cache;
+  for (const uint64_t owner : {11, 12}) {
+    for (int count = 0; count < 3; ++count)
+      EXPECT_EQ(expect_value(cache, stored, value, nullptr, owner), count == 2);
+  }
 }
 
 TEST(DecodedValueCacheTest, TellsEqualFramesOfTwoDictionariesApart) {

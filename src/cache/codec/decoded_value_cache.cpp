@@ -21,14 +21,14 @@ bool record_fingerprint(uint64_t fingerprint) {
 
 }  // namespace
 
-DecodedValueCache::Outcome DecodedValueCache::decode_value(const ValueFrame& frame,
+DecodedValueCache::Outcome DecodedValueCache::decode_value(uint64_t owner, const ValueFrame& frame,
                                                            const DecodingDictionary* dictionary,
                                                            char* destination) {
   const std::string_view blocks = frame.blocks;
-  const Key key{
-      hash_bytes(blocks.substr(blocks.size() - std::min(blocks.size(), kFingerprintBytes)), blocks.size()),
-      dictionary != nullptr ? dictionary->get_serial() : 0, blocks.size(), frame.plain_bytes,
-      frame.has_block_headers};
+  const Key key{hash_bytes(blocks.substr(blocks.size() - std::min(blocks.size(), kFingerprintBytes)),
+                           hash_integer(blocks.size(), owner)),
+                dictionary != nullptr ? dictionary->get_serial() : 0, blocks.size(), frame.plain_bytes,
+                frame.has_block_headers};
   const bool is_hot = record_fingerprint(key.fingerprint);
   Ring& ring = rings_[key.fingerprint % kRingCount];
   if (is_hot && ring.try_copy_value(key, blocks, destination)) return Outcome::kCopied;

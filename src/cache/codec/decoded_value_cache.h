@@ -18,8 +18,9 @@ class DecodedValueCache {
  public:
   enum class Outcome : uint8_t { kMalformed, kDecoded, kCopied };
 
-  // As decode_frame.
-  Outcome decode_value(const ValueFrame& frame, const DecodingDictionary* dictionary, char* destination);
+  // As decode_frame. Different `owner`s share no entry, so that timing tells none about another's values.
+  Outcome decode_value(uint64_t owner, const ValueFrame& frame, const DecodingDictionary* dictionary,
+                       char* destination);
 
  private:
   static constexpr size_t kRingCount = 4;
@@ -30,7 +31,7 @@ class DecodedValueCache {
   struct Key {
     bool operator==(const Key&) const = default;
 
-    uint64_t fingerprint = 0;
+    uint64_t fingerprint = 0;  // Of the owner and the end of the blocks.
     uint64_t dictionary_serial = 0;
     size_t block_bytes = 0;
     uint32_t plain_bytes = 0;

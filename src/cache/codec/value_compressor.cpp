@@ -37,7 +37,8 @@ bool ValueCompressor::decompress_hit(const ValueFrame& frame, char* destination)
   static auto* const cache = new DecodedValueCache;  // Never destroyed, since a thread may outlive main.
   const DecodingDictionary* decoder = dictionaries_.get_dictionary(frame.dictionary_id).decoder.get();
   return (decoder != nullptr || frame.dictionary_id == 0) &&
-         cache->decode_value(frame, decoder, destination) != DecodedValueCache::Outcome::kMalformed;
+         cache->decode_value(reinterpret_cast<uintptr_t>(this), frame, decoder, destination) !=
+             DecodedValueCache::Outcome::kMalformed;
 }
 
 void ValueCompressor::add_write_totals(const WriteTotalsBySize& totals) {

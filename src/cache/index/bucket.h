@@ -106,7 +106,8 @@ class Candidates {
       mask_ &= mask_ - 1;
       slot_ = &(bit < 8 ? first_bucket_ : second_bucket_)->slots[bit & 7];
       entry_bits_ = slot_->load_entry().get_bits();
-      if (((entry_bits_ % (1U << kTaggedOffsetBits)) ^ entry_tag_) <= offset_mask_ && entry_bits_ != 0) return true;
+      if (((entry_bits_ % (1U << kTaggedOffsetBits)) ^ entry_tag_) <= offset_mask_ && entry_bits_ != 0)
+        return true;
     }
     return false;
   }

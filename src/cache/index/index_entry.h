@@ -41,7 +41,8 @@ struct IndexEntry {
   bool is_chain() const { return segment < kFirstSegmentId; }
   // Both have the same tag.
   bool has_address_of(IndexEntry other) const {
-    return (get_bits() ^ other.get_bits()) % (uint64_t{1} << (kTaggedOffsetBits + kSegmentIdBits)) == 0 && !is_empty();
+    return (get_bits() ^ other.get_bits()) % (uint64_t{1} << (kTaggedOffsetBits + kSegmentIdBits)) == 0 &&
+           !is_empty();
   }
   // At most a quarter above the record's size: 32, 40, 48, 56, 64, 80 and so on.
   uint32_t get_size_bound() const { return (4U + ((size_class + 3U) % 4)) << (2 + ((size_class + 3U) / 4)); }
