@@ -13,7 +13,8 @@ def compress_stored_values(server, tenant_name: str) -> None:
     """Fills the tenant until the values that it has now are compressed, and deletes the filler."""
     client = server.connect(tenant_name)
     filler = make_incompressible_value("filler", 1000)
-    keys = [f"filler:{index}" for index in range(int(server.get_metric("tenant_size_bytes", tenant_name) * 0.8) // 1000)]
+    key_count = int(0.8 * server.get_metric("tenant_size_bytes", tenant_name)) // len(filler)
+    keys = [f"filler:{index}" for index in range(key_count)]
     assert client.set_many(dict.fromkeys(keys, filler)) == []
     wait_until(lambda: server.get_metric("tenant_compression_saved_bytes", tenant_name) > 0, "a compressed value")
     assert client.delete_many(keys, noreply=False)

@@ -262,8 +262,8 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
       call.progress.work_bytes += result.item.get_value_bytes();
     }
     encode_reply(requests[index++], operation, result, call.unix_now, call.output);
-    // Reading the clock costs 3% of a small write.
-    if (index % kOperationsPerDeadlineCheck == 0 || result.item.get_value_bytes() >= kKiB)
+    // Reading the clock costs 3% of a small write, so a few of those can follow the deadline.
+    if (index % kOperationsPerDeadlineCheck == 1 || result.item.get_value_bytes() >= kKiB)
       call.check_deadline();
     if (result.item.chain != nullptr) download_ = ValueDownload::start_chain(call, result.item);
   }
