@@ -34,4 +34,5 @@ The front end did not shrink. Without streams, TLS and access control it grew by
 | `OverlongRetrievalLineEndsTheSession`, `KeyCountIsLimited` | `LongLineTest`. Both limits are gone. |
 | `StalledShortLinesStayWithinTheBound`: 400 lines of 15 KB | 750 of 8 KB, the longest that are buffered |
 | `LargeRemoteReadsShareAWindow*` at the default `max_buffered` | The same bound at 16 MiB, since a multi-get may now take 4 MiB |
-| Five expected failures of `test_memory_budget.py` | They pass unchanged |
+| Four expected failures of `test_memory_budget.py` | They pass unchanged |
+| Its burst of multi-gets, which was expected to fail | The burst adds 1.5 MB, and must stay within `max_buffered`. Its 6,000 idle connections take 15 MB, which leaves the total within 1% of the budget, so that check is still expected to fail. |

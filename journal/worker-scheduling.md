@@ -81,3 +81,22 @@ Two random versions of the latter test passed without that update: they waited f
 Populating the pool holds the address space's lock for 2 MiB at a time, and each growth of the heap waited for one such chunk. The population
 now starts after the control thread's step that allocates the tenants' metadata. The first reply of a 4 GiB server, over seven starts, came after
 28 ms (16-63) against 563 ms (243-1,110).
+
+## Against the peers, on unpipelined requests
+
+Two workers on 2 CPUs of a busy VM, three alternating runs, thousand keys per CPU second:
+
+| Load | memtide | 29aa4e5 | memcached | Valkey |
+| --- | --- | --- | --- | --- |
+| Gets | 88-94 | 85-97 | 79-98 | 81-92 |
+| Sets | 82-95 | 78-83 | 71-89 | 63-75 |
+| 90% gets | 76-85 | 80-95 | 78-79 | 71-88 |
+| 5,000 connections, 64 of them busy | 52-55 | 48-55 | 50-57 | 51-52 |
+| Connect, get, set, close | 21-25 | 22-24 | 29-30 | 26-30 |
+| 15,000 gets/s | 25-52 | 31-44 | 31-46 | 29-56 |
+
+Sets gain from sharing the check for closes: a check covers all input that the kernel has received before it. A get spends 63% of its time in `send` and 15% in `recvmsg`,
+so 1.15 times a peer that makes the same two calls leaves little to take.
+
+Of a short connection's time, the acceptor takes 19%, and the close set and its rounds an estimated 10%. Accepting on the workers is untried.
+At 15,000 gets/s, both workers stayed active, and wakeups took 35%. The likely cause is the host's stalls, each of which activates all workers for a second or two. The p99s were 2 to 65 ms for every server.
