@@ -139,13 +139,9 @@ class Record {
     return Record(buffer.data());
   }
 
-  // For a record that has an expiry and is not yet indexed. `expiry` is not 0.
-  static void overwrite_expiry(char* data, UnixSeconds expiry) {
-    std::memcpy(data + Record(data).get_expiry_offset(), &expiry, sizeof(expiry));
-  }
-  // Likewise while other threads read the record, each of which gets the old or the new expiry. Returns false
-  // if the record would change its size, or the processor could split the store. That store races with plain
-  // loads, since no atomic type is unaligned.
+  // Changes the expiry while other threads read the record, each of which gets the old or the new one.
+  // Returns false if the record would change its size, or the processor could split the store. That store
+  // races with plain loads, since no atomic type is unaligned.
   [[gnu::noinline, gnu::no_sanitize_thread]] static bool try_update_expiry(char* data, UnixSeconds expiry) {
     struct [[gnu::packed, gnu::may_alias]] Field {
       UnixSeconds value;

@@ -115,16 +115,6 @@ void ItemStore::update_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry) c
     change_entry_count(source, -1);
     change_entry_count(entry, 1);
   }
-  const char* source_address = log_.get_address(source.segment);
-  if (source_address != nullptr && log_.get_address(entry.segment) != nullptr) {
-    Segment& target = log_.get_segment(entry.segment);
-    char* copy = log_.get_slot_address(target.slot) + geometry_.get_offset(entry);
-    const UnixSeconds expiry = Record(source_address + geometry_.get_offset(source)).get_expiry();
-    if (expiry != Record(copy).get_expiry()) {
-      Record::overwrite_expiry(copy, expiry);
-      target.schedule_expiry_scan(expiry);
-    }
-  }
   slot.store_entry(index_.get_tag(hash), entry);
 }
 

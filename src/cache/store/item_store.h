@@ -119,8 +119,8 @@ class ItemStore {
     if (cause) count_removal(slot.load_entry(), *cause, index_.get_key_id(hash), state);
     exchange_entry(slot, hash, entry, state);
   }
-  // Changes the history of the slot's item, or its address if the caller frees the source segment. A local
-  // copy of a local record gets the expiry that the record has now.
+  // Changes the history of the slot's item, or its address if the caller frees the source segment. A copy
+  // must have the expiry that the item has now, under this lock.
   void update_entry(IndexSlot& slot, uint64_t hash, IndexEntry entry) const;
   // Returns false if the item needs a new record instead, which only a local one can.
   bool try_set_expiry(IndexEntry entry, UnixSeconds expiry);
