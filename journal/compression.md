@@ -101,3 +101,47 @@ also run on the maintenance thread, for which writers wait. Compressing on the s
 
 Chains are never compressed again, so a chain that is read for ever keeps its dictionary's id. Values above 256 KiB would need a
 frame for each chunk. Dictionaries are on the heap: the tenant leaves as many bytes unused, but those stay resident.
+
+## Compression moves off the workers (0.4.0)
+
+The sections above describe compression on each set. That made a compressible 4 KB set cost 8 times memcached's CPU, and a get 1.6 times, also in a tenant that was mostly empty.
+The cleaner had lost the earlier comparison because it cannot compress chains. So compression is now a job of its own: it rewrites whole items to survivor segments, and leaves
+garbage, which the planner already knows how to free. The cleaner has no compression code.
+
+Measured on real processes, one run each, against 29aa4e5. The last two corpora are Boost's and libstdc++'s and Linux's headers, up to 200 KB each.
+
+| | On each set | In the background |
+| --- | --- | --- |
+| Items by pool, against memcached: `carts`, `requests`, `packages` | 5.86, 4.40, 3.37 | 5.78, 4.38, 3.32 |
+| Headers in 4 MiB; in 2.7 MiB | 7.73; 5.50 | 7.21; 4.92 |
+| A sale on `carts` and source files: reads with and without trading | 33,726 and 33,807 | 33,726 and 33,726 |
+| The same in a fleet of 20 MiB | 65,850 and 99,196 | 66,154 and 99,894 |
+| Its last 5 s, with trading | 675/s | 706/s |
+| A get of one hot 200 KB value in an empty tenant, CPU | 6 times memcached's (at 813c450) | 115 us, against 99 with compression off |
+
+The headers miss the target of 5%. My guess is that one plain value is up to 7% of such a tenant, and displaces that much before it shrinks. I first blamed chains whose last
+chunk stays in an open segment; trying them at the first chunk too gave 7.21 instead of 7.17.
+
+| Decision | Alternative, and why not |
+| --- | --- |
+| No write waits for compression | Backpressure on loaders, as for a link, would keep a fast load that fits only compressed. It makes a full tenant's sets ten times as slow. The changelog has the upgrade step. |
+| It starts at three quarters of the local pages | Always: every hit decompresses, for no gain in a tenant with free pages |
+| One cache of decoded values for the process, of 2 MiB | One of 1 MiB for each worker took a 16 MiB tenant with 16 workers 1.6 MB over its memory budget. Rewriting hot items as plain needs a measure of heat that an index entry lacks. |
+| A new dictionary queues all local segments again | Without one, short values all fail, and the backoff then skips the whole backlog before the first training ends |
+| Samples are values whose CAS token is recent | The newest segments of a full tenant are mostly survivors in the old format |
+| Curves count a plain value at the recent ratio of its size | Otherwise an item that is never read would keep its plain size there. Not measured alone. |
+
+Compression gives an item a new place in the order of demotion, though not in that of eviction. A few compressed items in an open survivor segment can so stay local for several passes.
+
+### Replaced tests
+
+| Test | Now |
+| --- | --- |
+| `CpuBudgetTest` | Deleted with `CpuBudget`. `AFastWriterWaitsForNoCompressionAndItsRowsAreCompressedLater` covers the outcome. |
+| `BacksOffOnIncompressibleValuesAndRecovers`, `CompressesAMinorityAmongIncompressibleValues` | `CompressionBackoffTest` and `SamplesFewIncompressibleValuesAndRecovers`, with the same bounds |
+| `DisablingItKeepsStoredValuesReadable` | No longer expects plain values from `compress_value`: the maintainer checks the setting, which `test_reload_turns_compression_off_*` covers |
+| Tests that set one value and expected it compressed | They call `compress_stored_values` first. `EveryCommandSeesThePlainValueInBothTiers` has more filler and leased pages, and `AFlushDiscardsTheDictionaries` more rows. |
+| `test_dictionary_is_trained_reported_and_flushed` | Checks a sample of old rows instead of the first, which a full tenant may evict |
+| `test_compression_stays_within_a_small_budget` | 80 values instead of 4, so that it compresses. The concurrent one is no longer expected to fail. |
+| `test_python_clients.py` | Its items are incompressible, since it requires that they are demoted within one pass |
+| `SlowClient::upload_bytes` | Lets time pass while it is blocked. It spun without an end when the upload happened to be the waiting writer. |

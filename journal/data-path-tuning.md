@@ -354,3 +354,33 @@ alternation. The gap is about the maintenance thread's share, and smaller than t
 - A tenant has one cleaner, and it bounds the overflow rate of small items.
 - Sets of hot keys scale worse than the canned server, since they share a shard lock and an index entry.
 - The cost of a multi-get at 32 GiB was 7% above that at 1 GiB in the last run, and 30% in one with bursts of 32.
+
+## Fifth pass: the level of the prefetch
+
+On a loaded Zen 4 VM, 54% of the samples of the get loop were on the first load from a record that had been prefetched. The passes above had varied the order and the length of
+the bursts, but never the target level. A microbenchmark of a multi-get's accesses (32 keys, two buckets and four lines each), in ns a key, three runs:
+
+| Records; buckets | 6 MB of index | 54 MB |
+| --- | --- | --- |
+| L1; L1 (before) | 143 to 183 | 148 to 179 |
+| L2; L1 | 75 to 105 | 94 to 106 |
+| **L2; L2** | 64 to 65 | 62 to 69 |
+| Records that are in the cache; L2 | 46 to 48 | 47 to 53 |
+
+With the second level, the length of a burst no longer matters, so the bursts are gone. My first version of this benchmark had 313 ns for every variant: GCC deletes a call of a
+lambda that only prefetches. The helpers are therefore `always_inline`.
+
+GCC also assigned the bit fields of `IndexEntry` through narrow stores to the stack, and the next load of the entry waited for them. Keys for each CPU second in a multi-get of 32,
+on real processes, three alternating runs:
+
+| Variant | Against the start |
+| --- | --- |
+| L2 prefetches, and `apply_hit` on whole words | 1.23 (1.10-1.25); 1.13 (1.01-1.32) in another set |
+| **Also `Candidates` on whole words** | 1.29 (1.25-1.31) |
+| Also bare loops of prefetches | 1.29 (1.23-1.34) |
+
+Uniform sets gave 1.28 (1.17-1.47) in one set of runs and 0.89 to 1.01 in a noisier one. They also read the clock after every eighth small write instead of each, which was 2.5% of
+the profile; so a turn can pass its deadline by seven small requests.
+
+What stands in the way of 3 times Valkey on multi-gets: a server that stores nothing reaches 3.5 to 3.6, which leaves 70 ns a key for the store. Two thirds of our time is in the kernel, and
+half of the rest waits at two prefetches, which I read as nested page walks. Not tried: GCC zeroes `OperationOptions` and `Arguments` with `rep stos`, which is 2% of a pipelined `incr`.

@@ -5,7 +5,10 @@ import pytest
 from pymemcache.client.base import Client
 from pymemcache.exceptions import MemcacheServerError
 
-ITEMS = {f"item:{index}": f"value {index}".encode() * 20 for index in range(500)}
+from support.values import make_incompressible_value
+
+# A compressed copy would start a new pass through the local pages.
+ITEMS = {f"item:{index}": make_incompressible_value(str(index), 160) for index in range(500)}
 
 
 def test_pymemcache(remote_tenant):
