@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from pymemcache.client.base import Client
 
-from support.fleet import make_tenant
+from support.fleet import TIMEOUT_SECONDS, make_tenant
 from support.processes import run_memtide, wait_until
 from support.text_connection import TextConnection, format_store
 
@@ -135,3 +135,18 @@ def test_retry_follows_a_write_that_was_abandoned_during_a_pause(server, path):
         assert current.read_line() == b"STORED"
         wait_until(lambda: current.get_statistic("curr_connections") == 1, "the closed connection")
         assert current.get_value(b"key") == b"new%d" % trial
+
+
+def test_passed_descriptors_are_closed_and_stall_no_request(server, path):
+    connection = TextConnection(str(path))
+    assert not connection.is_closed()
+    reading_end, writing_end = socket.socketpair()
+    with reading_end:
+        server.pause()  # One event then reports all requests.
+        with writing_end:
+            for _ in range(3):
+                socket.send_fds(connection.socket, [b"mn\r\n"], [writing_end.fileno()])
+        server.send_signal(signal.SIGCONT)
+        assert [connection.read_line() for _ in range(3)] == [b"MN"] * 3
+        reading_end.settimeout(TIMEOUT_SECONDS)
+        assert reading_end.recv(1) == b""

@@ -45,9 +45,14 @@ Duration measure_wall_clock_offset() {
 ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) const {
   iovec part{destination.data(), destination.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
-  msghdr message{
-      .msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = control.size()};
+  // A Unix socket has no timestamps, but its client can pass descriptors. Without a control buffer the kernel
+  // closes those, and ends the read at them.
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = &control,
+                 .msg_controllen = is_user_address(address_) ? 0 : control.size()};
   Receipt receipt{.byte_count = recvmsg(descriptor_, &message, MSG_DONTWAIT)};
+  receipt.is_truncated = (message.msg_flags & MSG_CTRUNC) != 0;
   if (const cmsghdr* header = CMSG_FIRSTHDR(&message); receipt.byte_count > 0 && header != nullptr) {
     timespec time{};
     std::memcpy(&time, CMSG_DATA(header), sizeof(time));

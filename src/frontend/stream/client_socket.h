@@ -64,7 +64,7 @@ class ClientSocket {
     // When the last of the bytes arrived. The kernel merges packets that wait in the
     // socket, so this can be the time of a later one. It is missing under kernel memory pressure.
     std::optional<Duration> wall_time;
-    bool is_truncated = false;  // A Stream has stopped short although it may have more.
+    bool is_truncated = false;  // The read has stopped short, although more bytes may be readable.
   };
 
   Receipt receive_bytes(std::span<char> destination) const;
