@@ -1,6 +1,7 @@
 """`max_client_bandwidth` delays a tenant's replies, and loses none. The times are lower bounds only."""
 
 import os
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -69,3 +70,35 @@ def test_wait_for_the_rate_is_not_idle_time(fleet):
         clients[-1].send_bytes(b"mg key v\r\n")
     for client in clients:
         assert client.read_line() == b"VA 16000" and client.read_value(len(value)) == value
+
+
+def start_paced_server(fleet):
+    """Returns a server whose tenant "sale" needs a quarter of a second for four replies of the key "page"."""
+    server = fleet.add_server("home", make_tenant("sale", "64MiB", max_client_bandwidth="64KiB/s"))
+    fleet.start()
+    assert server.connect("sale").set("page", os.urandom(4000))
+    return server
+
+
+def test_retry_follows_a_write_that_was_abandoned_behind_a_paced_reply(fleet):
+    server = start_paced_server(fleet)
+    abandoning, retrying, *readers = (TextConnection(server.get_endpoint("sale")) for _ in range(72))
+    for reader in readers:
+        reader.send_bytes(b"mg page v\r\n")
+    wait_until(lambda: server.get_metric("tenant_hits_total", "sale") == len(readers), "a queue of 3 s")
+    abandoning.send_bytes(b"mg absent v\r\n")
+    wait_until(lambda: server.get_metric("tenant_misses_total", "sale") == 1, "a paced reply")
+    abandoning.send_bytes(format_store(b"key", b"old") * 2)
+    abandoning.close()
+    assert retrying.send_request(format_store(b"key", b"new")) == b"STORED"
+    wait_until(lambda: server.get_metric("tenant_connections", "sale") <= len(readers) + 1, "the closed connection")
+    assert retrying.get_value(b"key") == b"new"
+
+
+def test_paced_replies_of_a_half_closed_client_delay_no_write_until_their_end(fleet):
+    server = start_paced_server(fleet)
+    half_closed = TextConnection(server.get_endpoint("sale"))
+    half_closed.send_bytes(b"mg page v\r\n" * 5000 + format_store(b"key", b"old"))  # They take five minutes.
+    half_closed.socket.shutdown(socket.SHUT_WR)
+    assert half_closed.read_line() == b"VA 4000"
+    assert server.connect("sale").set("key", b"new")

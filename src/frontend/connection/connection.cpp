@@ -353,9 +353,12 @@ size_t Connection::receive_bytes(std::span<char> destination) {
 }
 
 ReadAhead::Source::Status Connection::get_status() const {
+  // The writes of a closed connection stay registered until the pacer allows one send. A client that has
+  // abandoned them answers it with a reset, and one that has only half-closed then counts as a slow reader.
+  const bool awaits_first_send = has_peer_closed() && stream_->is_paced() && !has_sent_since_close_;
   return {.is_delayed = is_delayed(),
           .needs_input = needs_input(),
-          .has_blocked_replies = !is_writable_,
+          .has_blocked_replies = !is_writable_ && !awaits_first_send,
           .has_unread_bytes = is_readable_,
           .has_peer_closed = has_peer_closed(),
           .arrival_time =
@@ -405,6 +408,7 @@ size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
     const ssize_t result = stream_->write_parts(parts);
     has_failed_ |= result < 0 && errno != EAGAIN;
     sent_bytes = std::max<ssize_t>(result, 0);
+    has_sent_since_close_ |= sent_bytes > 0 && has_peer_closed();
     context_->get_counters().bytes_written.add(sent_bytes);
   }
   is_writable_ = sent_bytes == output_.size() + replies.size() && !stream_->has_unsent_bytes();

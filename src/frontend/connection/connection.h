@@ -163,6 +163,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool has_short_write_ = false;  // output_ is the rest of one, and not replies held for a remote read.
   bool has_unsent_limit_ = true;  // See ClientSocket::set_unsent_limit.
   bool has_close_event_ = false;
+  bool has_sent_since_close_ = false;
   bool has_urgent_data_ = false;    // A read stops at its mark, so a short one does not show an empty socket.
   bool has_ended_ = false;          // The end of the stream has been read.
   bool has_failed_ = false;         // The turn ends by closing the socket.
