@@ -1,5 +1,9 @@
 #include "crypto/tls_server_context.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
@@ -34,6 +38,17 @@ int refuse_passphrase(char* /*buffer*/, int /*buffer_bytes*/, int /*is_writing*/
   return -1;
 }
 
+// Also counts the BEGIN lines that OpenSSL silently skips: with a prefix of spaces or of a byte order mark,
+// or with another label, such as TRUSTED CERTIFICATE.
+size_t count_certificate_headers(std::string_view text) {
+  size_t header_count = 0;
+  for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    line = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
+    if (absl::StartsWith(line, "-----BEGIN ") && absl::EndsWith(line, " CERTIFICATE-----")) ++header_count;
+  }
+  return header_count;
+}
+
 Result<std::vector<Certificate>> parse_certificates(std::string_view text) {
   const auto source = open_text(text);
   std::vector<Certificate> certificates;
@@ -45,6 +60,11 @@ Result<std::vector<Certificate>> parse_certificates(std::string_view text) {
   if (!has_ended) return make_error("certificate {} is malformed: {}", certificates.size() + 1, cause);
   if (certificates.empty())
     return make_error("no certificate found: expected PEM, with -----BEGIN CERTIFICATE-----");
+  if (const size_t header_count = count_certificate_headers(text); certificates.size() < header_count)
+    return make_error(
+        "only {} of {} certificates are readable: each must start with the line -----BEGIN CERTIFICATE-----, "
+        "without indentation or a byte order mark",
+        certificates.size(), header_count);
   return certificates;
 }
 

@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+import textwrap
 import time
 
 import pytest
@@ -40,7 +41,14 @@ def test_check_config_names_the_line_and_the_cause(fleet, tmp_path, authority, s
     (tmp_path / "truncated").write_text("".join(lines[:2] + lines[4:]))
     (tmp_path / "encrypted").write_bytes(server_certificate.key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.BestAvailableEncryption(b"x")))
+    second = authority.path.read_text()
+    skipped_certificates = {"indented": textwrap.indent(second, "  "), "byte_order_mark": "\n\ufeff" + second,
+                            "trusted": second.replace(" CERTIFICATE", " TRUSTED CERTIFICATE")}
+    for name, text in skipped_certificates.items():
+        (tmp_path / name).write_text("".join(lines) + text, encoding="utf-8")
     cases = [
+        *(({**valid, key: name}, key, "only 1 of 2 certificates are readable")
+          for name in skipped_certificates for key in ("tls_certificate_file", "tls_client_ca_file")),
         (expired.get_tenant_keys(), "tls_certificate_file", '"/CN=expired" expired on 2'),
         (issue_certificate(tmp_path, "leaf", issuer=expired).get_tenant_keys(), "tls_certificate_file", "/CN=expired"),
         (issue_certificate(tmp_path, "new", valid_days=(1, 2)).get_tenant_keys(), "tls_certificate_file", "not valid"),
