@@ -37,11 +37,45 @@ The last is adopted. Carts, loaded tenants and reservations behave as before, an
 Wrong guesses. Exempting the tenants whose pages are mostly protected writes changed nothing: with 1% of writes, every page younger than an unread write counts. Leaving a slow
 lender only for an offer that can hold the lease changed nothing either, since those leases were unreachable and not slow.
 
-## What is left
+## On real processes
 
-- The share is 23% on a healthy network, and still 60% on the slow one. The third cause needs its own fix: no replacements for a lender until it has been unreachable for longer.
-- Reads rose by 0.07% and 0.01%.
-- The control thread's CPU was not measured on real machines. In a profile of 32 simulated servers, applying the estimator's events and planning took about equal shares, and
-  control messages a fifth of either. The simulator has no TLS handshakes, which each request to a new lender needs.
-- A lender still lists every lease for each request.
-- A tenant counts as filled after misses by its counters since its start, so carts beside a larger catalog count too.
+That rule left 49% to 82% refused on 100 machines. 72 real servers on 5 CPUs reproduce it, with the workload above in the main job's order of phases: 48% to 60% from `donor_surge` on. A log of each outcome showed what the
+simulator had missed.
+
+- **The rule aimed at 75%.** A grant offset three refusals, so a server backed off only above that share.
+- **Live pages.** A third of the requests were by tenants under notice, which at once outbid another borrower at their current lenders. The rule did not cover those.
+- **Offers of one or two pages,** which a cache empties for a moment, were refused in 9 of 10 cases.
+
+| Measured, one run each | Refusals a second, from `donor_surge` on | Share | Surging server's control thread, cores | Reads |
+| --- | --- | --- | --- | --- |
+| Before | 19 to 163 | 50% | 0.021 to 0.057 | 509,732 |
+| A refusal offsets four grants; one request at a time; pauses of up to 4 s, also for live pages | 4 to 19 | 70% | 0.019 to 0.036 | 506,704 |
+| **Also no small offers from gossip** | 2 to 19 | 52% | 0.017 to 0.024 | 507,292 |
+
+The refusals fell to a seventh, at no cost in reads. **The aim of 25% is missed.** With almost nothing for sale, the few requests that remain are probes, and a longer pause lowers their number and not their share. Servers that
+were backing off had about a third refused. The share would fall only if a lender granted standing orders, instead of announcing each freed page to all.
+
+In a profile of 128 servers, 55% of a surging server's control thread was TLS handshakes with new lenders. That host's OpenSSL configuration prefers P-384, at 1 ms for each operation, which memtide does not override.
+On 4 servers the thread takes 0.03 cores, of which 14% were lookups for the sample of unread writes, now removed. The 400 machines were not measured again.
+
+A tenant counts as filled after misses by its counters since its start, so carts beside a larger catalog back off too.
+
+Replaced tests: the four of `RefusalHistory` in `herding_test.cpp`, which pinned the former scores and exempted live pages.
+
+## The five workloads that 0.3.0 made worse
+
+| Thousands of reads | `uneven_shortage` | `no_idle_memory` | `near_fit` | `cliff` | `batch_and_sale` |
+| --- | --- | --- | --- | --- | --- |
+| Exact LRU caches (simulated): 898d004 | 296 | 259 | 66 | 227 | 198 |
+| Before this change | 296 | 259 | 66 | 309 | 232 |
+| The same without protection | 296 | 259 | 66 | 234 | 197 |
+| Real caches (simulated): before | 291 | 249 | 70 | | |
+| Never in LRU order | 253 | 225 | 73 | | |
+| **In LRU order only with items that earn no hits** | 253 | 225 | 71 | | |
+| Real processes (measured, one run): 898d004 | 258 | 230 | 68 | 180 | 187 |
+| With that change | 258 | 223 | 75 | 192 | 209 |
+| And with the new space manager | 256 | 226 | 75 | 218 | 214 |
+
+The first two evicted in LRU order whenever they held items older than `idle_age`, although those still earned hits and so were not cold to the market. Requiring only that no reuse lies beyond the held bytes failed
+`ColdItemsAreEvictedBeforeYoungOnes`. `cliff` and `batch_and_sale` pay for the protection of the pages that are younger than an unread write, which [stays](main-job-division.md). The loss of `near_fit` is in
+the cache and not in the market, and no protection explains it; its cause was not found.

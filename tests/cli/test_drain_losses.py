@@ -40,7 +40,7 @@ def test_recall_counts_exactly_the_items_that_are_gone(remote_tenant):
     result = json.loads(remote_tenant.lender.run_command("recall", "--json").stdout)
     assert result["lost_items"] > 0 and "is_loss_count_incomplete" not in result
     assert result["lost_items_by_cause"] == {"recalled": result["lost_items"], "evicted": 0, "lender_lost": 0}
-    wait_until(lambda: client.stats()[b"memtide_removed_recalled"] == result["lost_items"], "the removal of the entries")
+    wait_until(lambda: client.stats()[b"memtide_removed_recalled"] == result["lost_items"], "the removal")
 
 
 def test_drain_without_a_notice_moves_every_item(fleet, remote_tenant):

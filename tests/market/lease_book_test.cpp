@@ -40,7 +40,7 @@ std::vector<Price> buy_pages(std::vector<Seller>& sellers, uint32_t page_count) 
     for (uint32_t count = 1; count <= seller.sold_pages; ++count)
       prices.push_back(seller.asks->get_price(seller.held_pages - count));
   }
-  std::sort(prices.begin(), prices.end());
+  std::ranges::sort(prices, std::less());
   return prices;
 }
 
