@@ -1,11 +1,14 @@
 """Requests and replies over TLS, and clients that stall, send garbage or abandon their writes."""
 
+import ctypes
+import ctypes.util
 import random
 import signal
 import socket
 import ssl
+import struct
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -56,6 +59,23 @@ class ManualTlsClient:
         return plaintext
 
 
+@contextmanager
+def connect_with_libssl(endpoint):
+    """Yields the library and an SSL pointer, since the module ssl cannot update keys."""
+    library = ctypes.CDLL(ctypes.util.find_library("ssl"))
+    for function in (library.TLS_client_method, library.SSL_CTX_new, library.SSL_new):
+        function.restype = ctypes.c_void_p
+    context = ctypes.c_void_p(library.SSL_CTX_new(ctypes.c_void_p(library.TLS_client_method())))
+    connection = ctypes.c_void_p(library.SSL_new(context))
+    with socket.create_connection(endpoint) as client:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", int(TIMEOUT_SECONDS), 0))
+        library.SSL_set_fd(connection, client.fileno())
+        assert library.SSL_connect(connection) == 1
+        yield library, connection
+    library.SSL_free(connection)
+    library.SSL_CTX_free(context)
+
+
 def read_until_closed(client: socket.socket) -> bytes:
     received = b""
     with suppress(ConnectionResetError):
@@ -92,6 +112,20 @@ def test_records_may_be_tiny_and_arrive_in_pieces(start_tls_server, client_conte
     client.socket.sendall(ciphertext[200:])
     expected = b"STORED\r\n" + b"MN\r\n" * 1000 + b"VA 300000\r\n" + value + b"\r\n"
     assert client.read_bytes(len(expected)) == expected
+
+
+@pytest.mark.parametrize("update_count, expected_reply", [(5, b"MN\r\n"), (1000, b"")])
+def test_client_may_request_a_limited_number_of_key_updates_between_replies(start_tls_server, update_count,
+                                                                            expected_reply):
+    request = format_store(b"key", b"v" * 16_000, b" noreply")  # Keeps the updates of one read below their limit.
+    with connect_with_libssl(start_tls_server().get_endpoint("carts")) as (library, connection):
+        for _ in range(update_count):
+            library.SSL_key_update(connection, 1)  # SSL_KEY_UPDATE_REQUESTED
+            library.SSL_write(connection, request, len(request))
+        library.SSL_write(connection, b"mn\r\n", 4)
+        reply = ctypes.create_string_buffer(16)
+        library.SSL_read(connection, reply, len(reply))
+        assert reply.value == expected_reply
 
 
 def test_client_that_never_reads_loses_no_write(start_tls_server, client_context):

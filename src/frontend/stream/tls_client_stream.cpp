@@ -18,6 +18,7 @@ constexpr size_t kMaxReceiveBytes = 64 * kKiB;
 // These bound what a slow client makes the stream keep.
 constexpr size_t kMaxSendBytes = 2 * kMaxRecordBytes;
 constexpr size_t kMaxPeekBytes = 2 * kMaxRecordBytes;
+constexpr size_t kMaxDeferredOutputBytes = 8 * kKiB;  // The ticket, and answers to about 300 key updates.
 // These bound the time of a call. A key update is a record without plaintext, and costs as much as 20 others.
 constexpr size_t kMaxRecordsPerRead = 128;
 constexpr size_t kMaxEmptyRecordsPerRead = 16;
@@ -219,8 +220,11 @@ size_t TlsClientStream::read_record(ByteBuffer& input, std::span<char> destinati
   const int result = SSL_read_ex(connection, destination.data(), destination.size(), &byte_count);
   input.consume(record.size() - engine_->get_input().size());
   if (result == 1) return byte_count;
-  // A read writes only alerts, as for a renegotiation.
-  const bool has_alert = engine_->get_output_bytes() > output_bytes;
+  // A read writes alerts, as for a renegotiation. With TLS 1.3 it also answers key updates, and those
+  // answers wait for the next reply.
+  const bool is_key_update = SSL_version(connection) >= TLS1_3_VERSION && SSL_want_read(connection) != 0 &&
+                             ERR_peek_error() == 0 && engine_->get_output_bytes() <= kMaxDeferredOutputBytes;
+  const bool has_alert = engine_->get_output_bytes() > output_bytes && !is_key_update;
   if (has_alert || SSL_want_read(connection) == 0 ||
       (SSL_get_shutdown(connection) & SSL_RECEIVED_SHUTDOWN) != 0) {
     is_open_ = !has_alert && ERR_peek_error() == 0;
