@@ -118,6 +118,7 @@ Measured on real processes, one run each, against 29aa4e5. The last two corpora 
 | The same in a fleet of 20 MiB | 65,850 and 99,196 | 66,154 and 99,894 |
 | Its last 5 s, with trading | 675/s | 706/s |
 | A get of one hot 200 KB value in an empty tenant, CPU | 6 times memcached's (at 813c450) | 115 us, against 99 with compression off |
+| The same value, compressed in a full tenant | | 61 us, against 106 with compression off, on a busy host |
 
 The headers miss the target of 5%. My guess is that one plain value is up to 7% of such a tenant, and displaces that much before it shrinks. I first blamed chains whose last
 chunk stays in an open segment; trying them at the first chunk too gave 7.21 instead of 7.17.
@@ -128,7 +129,7 @@ chunk stays in an open segment; trying them at the first chunk too gave 7.21 ins
 | It starts at three quarters of the local pages | Always: every hit decompresses, for no gain in a tenant with free pages |
 | One cache of decoded values for the process, of 2 MiB | One of 1 MiB for each worker took a 16 MiB tenant with 16 workers 1.6 MB over its memory budget. Rewriting hot items as plain needs a measure of heat that an index entry lacks. |
 | A new dictionary queues all local segments again | Without one, short values all fail, and the backoff then skips the whole backlog before the first training ends |
-| Samples are values whose CAS token is recent | The newest segments of a full tenant are mostly survivors in the old format |
+| Samples are values whose CAS token is recent | The newest segments of a full tenant are mostly survivors in the old format. Without the filter, new rows of `TheDictionaryFollowsANewFormat*` take 211 bytes instead of under 82. |
 | Curves count a plain value at the recent ratio of its size | Otherwise an item that is never read would keep its plain size there. Not measured alone. |
 
 Compression gives an item a new place in the order of demotion, though not in that of eviction. A few compressed items in an open survivor segment can so stay local for several passes.
