@@ -15,7 +15,7 @@ short. One slow client could keep the turn. Bursts of lines, and slow readers of
 - **A long reply waits only for unsent replies.** If it waited for all memory, the waiters' own input could fill the budget, and no stalled client would be left to close.
   The size of a decompressed value is known only after the get, so the get runs again, and counts as two hits.
 - **Remote reads have a pool for each worker and level,** as before. I first gave the tenant 4 MiB for each level, so that a large multi-get would fit. With 14 workers and
-  768 connections, that halved the remote hits from 3.2-3.6 to 1.5-1.7 million a second (measured). A connection that exceeds its pool now moves to the tenant's pool of large reads.
+  768 connections, that halved the remote hits from 3.2-3.6 to 1.5-1.7 million a second (measured). With per-worker pools, 6 workers and 384 connections reach 538,000 to 552,000, against 529,000 to 573,000 at 29aa4e5. A connection that exceeds its pool now moves to the tenant's pool of large reads.
 - **No `RequestHandler`.** `Session` would be its only implementation until a tenant can be forwarded.
 
 A wrong guess: that a client is blocked only if 16 KiB are unread. On loopback, a window stayed closed with 10 KB left of a packet that had been read in part.

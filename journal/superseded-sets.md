@@ -11,7 +11,10 @@ A superseded set is linearized just before the newer one, for its key, and its c
 | The newer set has been stored. It holds the table's mutex meanwhile. | Both would be lost if that one then waited for space, and its connection failed |
 
 Rejected: a set of the keys that each backlog reads, which would also serve mixed backlogs, at the cost of memory for each get. And superseding by a delete, whose reply depends on the
-earlier write. Other commands still wait, with expected failures of their own. Both fixes are shown in virtual time only; the loads on real processes were not repeated.
+earlier write. Other commands still wait, with expected failures of their own.
+
+Measured on real processes, with 2,000 closed-loop connections, 3 workers and one pause of 40 ms (two runs): sets of one key reach 49,000 and 55,000 a second, against 16,000 and
+24,000 at 29aa4e5. With 100,000 keys, both builds reach 38,000 to 58,000. The loader's case is shown in virtual time only.
 
 Superseded sets were first missing from `cmd_set` and `total_items`, which three process tests found.
 

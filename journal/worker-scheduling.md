@@ -98,5 +98,7 @@ Two workers on 2 CPUs of a busy VM, three alternating runs, thousand keys per CP
 Sets gain from sharing the check for closes: a check covers all input that the kernel has received before it. A get spends 63% of its time in `send` and 15% in `recvmsg`,
 so 1.15 times a peer that makes the same two calls leaves little to take.
 
+With 10,000 idle connections, half gets and half sets had a median of 58 (54-76), against 61 (56-72) without, in five alternating runs.
+
 Of a short connection's time, the acceptor takes 19%, and the close set and its rounds an estimated 10%. Accepting on the workers is untried.
 At 15,000 gets/s, both workers stayed active, and wakeups took 35%. The likely cause is the host's stalls, each of which activates all workers for a second or two. The p99s were 2 to 65 ms for every server.
