@@ -67,7 +67,11 @@ The reclaim storm, on 32 cores and before the new space manager: 200 borrowers o
 | The owner fills, with 45 GiB idle | The run exceeded its limit of 210 s, with no result | |
 
 With 66 borrowers on only 5 CPUs, an owner at 500 MB/s evicted nothing, but the borrowers lost 8% to 24% beside idle memory, before they waited for open requests. Grants took up to 2 s there. A borrower asks
-a further lender after 50 ms of silence, so they borrowed three times their need and used the idle memory up. That is not fixed. Keeping the offers of a lender with many requests did not help.
+a further lender after 50 ms of silence, so they borrowed three times their need and used the idle memory up. Keeping the offers of a lender with many requests did not help.
+
+A drain on those CPUs, on a machine at a load of 200, borrowed three times its need too, and lost 5% of the items: the borrowers then took pages from each other at the new lenders, whose recalls the command does not count.
+That may also explain the loss of the large drain. Under a notice of over 5 s a borrower now waits for its first request, which a test in virtual time shows; neither drain was measured again.
+Under an owner's short notice it still asks further lenders.
 
 ## Tests replaced
 

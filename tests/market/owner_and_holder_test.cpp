@@ -53,6 +53,28 @@ TEST(SlowReplacementTest, HolderEvictsNothingWhileItsRequestIsOpen) {
   EXPECT_EQ(holder.get_evicted_pages(), 0);
 }
 
+TEST(SlowReplacementTest, DrainedBorrowerBuysItsReplacementsOnlyOnce) {
+  TestFleet fleet(TradingMode::kFleet, 1h);
+  TestTenant& holder = fleet.add_empty_tenant(0);
+  fleet.add_empty_tenant(1);
+  fleet.run_for(2s);
+  holder.start_writes(kTestTenantPages + 20, 4s);
+  fleet.run_for(8s);
+  const uint32_t remote_pages = holder.get_remote_pages();
+  for (size_t server = 2; server < 5; ++server) fleet.add_empty_tenant(server);
+  fleet.run_for(3s);
+
+  const uint64_t moved_pages = fleet.count_moved_pages();
+  for (size_t server = 2; server < 5; ++server) fleet.set_paused(server, true);
+  fleet.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.start_open_ended_drain(now); });
+  fleet.run_for(500ms);
+  for (size_t server = 2; server < 5; ++server) fleet.set_paused(server, false);
+  fleet.run_for(3s);
+  EXPECT_EQ(fleet.get_status(1).lent_pages, 0);
+  EXPECT_EQ(holder.get_evicted_pages(), 0);
+  EXPECT_LE(fleet.count_moved_pages() - moved_pages, remote_pages);
+}
+
 TEST(TenantIdleAgeTest, CartsLendTheirEmptyPagesAndKeepTheirIdleItems) {
   TestFleet fleet(TradingMode::kFleet, 2s);
   TestTenant& carts = fleet.add_empty_tenant(0);

@@ -3,6 +3,19 @@
 namespace memtide {
 namespace {
 
+// By tenant, the pages whose notice outlasts the timeout of an unanswered request and one more attempt.
+std::map<TenantId, uint32_t> count_long_notice_pages(const Borrowing& borrowing, TimePoint now) {
+  constexpr Duration kMinRemainingNotice = std::chrono::seconds(5);
+  std::map<TenantId, uint32_t> page_counts;
+  for (const auto& [lender, session] : borrowing.get_sessions()) {
+    for (const auto& [tenant, holding] : session.get_holdings()) {
+      if (!holding.notice_steps.empty() && holding.get_next_deadline() > now + kMinRemainingNotice)
+        page_counts[tenant] += holding.get_due_page_count();
+    }
+  }
+  return page_counts;
+}
+
 void append_lent_leases(Incarnation borrower, const LenderSession& session, std::vector<LentLease>& leases) {
   for (const auto& [tenant, lease] : session.get_leases()) {
     if (!lease.pages.empty()) {
@@ -165,6 +178,7 @@ std::vector<TenantState> Mechanism::get_tenants() const {
       }
     }
   }
+  std::map<TenantId, uint32_t> long_notice_pages = count_long_notice_pages(borrowing, context.now);
   for (const auto& [lender, session] : borrowing.get_sessions()) {
     for (const auto& [tenant, holding] : session.get_holdings()) {
       add_pages(tenant, &TenantState::remote_pages,
@@ -180,12 +194,14 @@ std::vector<TenantState> Mechanism::get_tenants() const {
         continue;
       }
       state->has_overdue_request |= request.is_overdue;
-      // A reservation can wait, and asking a second lender would double a large purchase.
-      if (!request.is_overdue || state->reserved_pages > state->local_pages + state->remote_pages) {
-        const uint32_t page_count = subtract_saturating(request.page_count, request.granted_pages);
-        state->requested_pages += page_count;
-        state->overdue_requested_pages += request.is_overdue ? page_count : 0;
+      // A reservation or a drain can wait, and asking a second lender would double a large purchase.
+      uint32_t page_count = subtract_saturating(request.page_count, request.granted_pages);
+      if (request.is_overdue && state->reserved_pages <= state->local_pages + state->remote_pages) {
+        page_count = std::min(page_count, long_notice_pages[tenant]);
+        long_notice_pages[tenant] -= page_count;
       }
+      state->requested_pages += page_count;
+      state->overdue_requested_pages += request.is_overdue ? page_count : 0;
     }
   }
   return states;
