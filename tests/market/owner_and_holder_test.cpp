@@ -1,4 +1,5 @@
 // What an owner lends, and how it gets its pages back from a holder that moves its items slowly.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/market/test_fleet.h"
@@ -53,26 +54,38 @@ TEST(SlowReplacementTest, HolderEvictsNothingWhileItsRequestIsOpen) {
   EXPECT_EQ(holder.get_evicted_pages(), 0);
 }
 
-TEST(SlowReplacementTest, DrainedBorrowerBuysItsReplacementsOnlyOnce) {
+// Three idle servers pause while a drain makes the holder replace its lease. Returns how many times that
+// lease's size the fleet has then granted.
+double measure_purchases_in_drain(Duration notice) {
   TestFleet fleet(TradingMode::kFleet, 1h);
   TestTenant& holder = fleet.add_empty_tenant(0);
   fleet.add_empty_tenant(1);
   fleet.run_for(2s);
   holder.start_writes(kTestTenantPages + 20, 4s);
   fleet.run_for(8s);
-  const uint32_t remote_pages = holder.get_remote_pages();
+  const double remote_pages = holder.get_remote_pages();
   for (size_t server = 2; server < 5; ++server) fleet.add_empty_tenant(server);
   fleet.run_for(3s);
 
   const uint64_t moved_pages = fleet.count_moved_pages();
   for (size_t server = 2; server < 5; ++server) fleet.set_paused(server, true);
-  fleet.run_step(1, [](Tracker& tracker, TimePoint now) { tracker.start_open_ended_drain(now); });
+  fleet.run_step(1, [=](Tracker& tracker, TimePoint now) { tracker.start_drain(notice, now); });
   fleet.run_for(500ms);
   for (size_t server = 2; server < 5; ++server) fleet.set_paused(server, false);
   fleet.run_for(3s);
   EXPECT_EQ(fleet.get_status(1).lent_pages, 0);
   EXPECT_EQ(holder.get_evicted_pages(), 0);
-  EXPECT_LE(fleet.count_moved_pages() - moved_pages, remote_pages);
+  return static_cast<double>(fleet.count_moved_pages() - moved_pages) / remote_pages;
+}
+
+TEST(SlowReplacementTest, DrainedBorrowerBuysItsReplacementsOnlyOnce) {
+  EXPECT_LE(measure_purchases_in_drain(kDrainStallTimeout), 1);
+}
+
+// Expected to fail: under a short notice, a borrower asks a further lender after 50 ms of silence.
+TEST(SlowReplacementTest, ShortNoticeBuysTheReplacementsOnlyOnce) {
+  const double purchase_factor = measure_purchases_in_drain(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(purchase_factor, 1), "purchase_factor");
 }
 
 TEST(TenantIdleAgeTest, CartsLendTheirEmptyPagesAndKeepTheirIdleItems) {
