@@ -67,13 +67,14 @@ std::vector<Survivor> review_directory(const JobContext& context, const Cleaning
     }
     if (deadline) survivors.push_back({make_handle(segment), record, *deadline});
   }
-  // Without survivors, the directory is about to be freed.
+  // Without survivors, the directory is about to be freed. After a recall it must still list each entry.
+  if (survivors.empty() || !is_live) return survivors;
   auto survivor = survivors.begin();
-  for (size_t position = 0; position < records.size() && !survivors.empty(); ++position) {
-    if (survivor != survivors.end() && survivor->record.offset == records[position].offset) {
+  for (const DirectoryRecord& record : records) {
+    if (survivor != survivors.end() && survivor->record.offset == record.offset) {
       ++survivor;
     } else {
-      directories.mark_dead(segment, records[position].offset);
+      directories.mark_dead(segment, record.offset);
     }
   }
   return survivors;

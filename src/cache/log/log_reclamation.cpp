@@ -15,6 +15,8 @@ Log::Changes Log::take_changes() {
 
 void Log::drop_local_copy(Segment& segment) {
   const std::scoped_lock lock(mutex_);
+  // A touch that sees the new state changes only the directory. It waits here until no get can find the copy.
+  const std::scoped_lock segment_lock(segment.mutex);
   segment.state = SegmentState::kRemote;
   get_slot_number(segment.id) = 0;
   defer_reclamation(segment.slot.load(), nullptr);
