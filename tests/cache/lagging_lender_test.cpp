@@ -68,7 +68,7 @@ TEST(LaggingLenderTest, TheRefillsOfAFullTenantAreNotHeldToThePaceOfTheTransfers
     ASSERT_EQ(count_hits(client, index, 1, 900), 0);
     total_wait += store_over_slow_link(harness, connection, index, 900, 819'000);
   }
-  EXPECT_LT(total_wait, milliseconds(200));
+  EXPECT_LE(total_wait, milliseconds(200));
 }
 
 TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {

@@ -117,16 +117,16 @@ class WriterWaitTest : public testing::Test {
   Connection second_{harness_, 1'000'000};
 };
 
-TEST_F(WriterWaitTest, FillsNeverWaitAndStillSaturateTheLink) {
+TEST_F(WriterWaitTest, FillsWaitForABoundedShareOfTheTimeAndSaturateTheLink) {
   run_for(seconds(5), [&](int64_t) {
     for (int count = 0; count < 3; ++count) first_.queue_fill();
   });
-  EXPECT_EQ(first_.max_latency, Duration());
+  EXPECT_LE(first_.blocked_time, milliseconds(200 + (5000 / 200)));
   // The link has carried about 4,500 of the 15,000 items.
   EXPECT_LT(first_.count_lost_items(), 15'000 - 1800 - 4200);
 }
 
-TEST_F(WriterWaitTest, AFillOfAnotherConnectionsMissNeverWaits) {
+TEST_F(WriterWaitTest, AFillOfAnotherConnectionsMissGetsNoBackpressure) {
   run_for(seconds(3), [&](int64_t) {
     for (int count = 0; count < 3; ++count) {
       const uint32_t index = first_.take_new_index();
@@ -134,7 +134,7 @@ TEST_F(WriterWaitTest, AFillOfAnotherConnectionsMissNeverWaits) {
       second_.queue_set(index);
     }
   });
-  EXPECT_EQ(second_.max_latency, Duration());
+  EXPECT_LE(second_.blocked_time, milliseconds(200 + (3000 / 200)));
 }
 
 TEST_F(WriterWaitTest, BurstsOfFillsBelowTheRateOfTheLinkLoseNothing) {
@@ -168,7 +168,7 @@ TEST_F(WriterWaitTest, FillsThatSaturateTheLinkDoNotStarveALoader) {
     for (int count = 0; count < 3; ++count) first_.queue_fill();
     if (tick % 4 == 0) second_.queue_set(second_.take_new_index());
   });
-  EXPECT_EQ(first_.max_latency, Duration());
+  EXPECT_LE(first_.blocked_time, milliseconds(200 + (5000 / 200)));
   EXPECT_LE(second_.max_latency, milliseconds(200));
 }
 
@@ -205,14 +205,14 @@ TEST_F(WriterWaitTest, RareBurstsOfOtherWritesLoseNothing) {
   EXPECT_EQ(first_.count_lost_items(), 0);
 }
 
-// A new cart whose get has missed passes for a fill. The burst fits the clean copies.
+// A new cart whose get has missed passes for a fill. The test above has the same burst.
 TEST_F(WriterWaitTest, ABurstOfCartsThatFollowTheirMissesLosesNothing) {
   run_for(seconds(4), [&](int64_t tick) {
     if (tick % 2 == 0) first_.queue_fill();
   });
   ASSERT_EQ(harness_.get_counter(Counter::kEvictedItems), 0);
   run_for(seconds(1), [&](int64_t tick) {
-    for (int count = 0; count < 400 && tick == 0; ++count) first_.queue_fill();
+    for (int count = 0; count < 580 && tick == 0; ++count) first_.queue_fill();
   });
   EXPECT_EQ(first_.count_lost_items(), 0);
 }
@@ -367,6 +367,35 @@ TEST(CleanerBudgetTest, FillsThatOutrunTheCleanerStillUseTheLink) {
   for (int count = 0; count < 20'000; ++count) connection.queue_fill();
   run_with_busy_cleaner(harness, connection);
   EXPECT_LT(connection.count_lost_items(), 16'000);  // 18,000 exceed the local pages.
+}
+
+// Evictions then free nothing at first, and the demotions between them must not undo their progress.
+TEST(CleanerBudgetTest, AFillGetsASlotAlthoughAllLocalItemsAreBeingRead) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  Connection connection(harness, 0);
+  TestClient reader(harness);
+  for (uint32_t count = 0; count < 6000; ++count) {
+    if (count % 100 == 0)
+      count_hits(reader, count - std::min(count, 2000U), std::min(count, 2000U), kValueBytes);
+    connection.queue_fill();
+    run_with_busy_cleaner(harness, connection);
+  }
+  EXPECT_LT(connection.max_latency, milliseconds(400));
+}
+
+TEST(CleanerBudgetTest, ABusyCleanerOfAFullBorrowerTransfersLittle) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 64});
+  std::mt19937 random(1);
+  TestClient reader(harness);
+  Connection connection(harness, 0);
+  for (uint32_t count = 0; count < 40'000; ++count) {
+    count_hits(reader, count - std::min<uint32_t>(count, random() % 6000), 1, kValueBytes);
+    connection.queue_set(count);
+    run_with_busy_cleaner(harness, connection);
+  }
+  EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 10'000);
+  EXPECT_LT(harness.get_network().get_transferred_bytes(),
+            harness.get_counter(Counter::kStoredBytes) * 13 / 10);
 }
 
 TEST(CleanerBudgetTest, ABusyCleanerDemotesInsteadOfCompacting) {

@@ -31,6 +31,14 @@ struct MetadataBudget {
   std::atomic<uint64_t> used_bytes{0};
 };
 
+// What becomes of the items of an evicted remote segment that are not due. The extremes are for the
+// simulator: see journal/space-planner-and-jobs.md.
+enum class SurvivorPolicy : uint8_t {
+  kAdaptive,
+  kFetch,  // The hit ratio of an idle server at any load, for up to three times the transfers.
+  kDrop,   // The fewest transfers at any load, for more misses.
+};
+
 struct CacheOptions {
   uint32_t size_pages = 0;                // The tenant's configured size. It fixes the Geometry.
   uint32_t worker_count = 1;              // Upper bound of CacheAccess's worker_index.
@@ -39,6 +47,7 @@ struct CacheOptions {
   uint64_t secret = 0;                    // Random. Seeds key hashes and CAS tokens.
   // Dictionaries are then trained within a maintenance step.
   bool runs_in_virtual_time = false;
+  SurvivorPolicy survivor_policy = SurvivorPolicy::kAdaptive;
   CacheCallbacks callbacks;
   std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>();
 };

@@ -83,7 +83,7 @@ class Planner {
     const CleaningBudget& budget = snapshot_.budget;
     const double min_share =
         balance < 0 ? budget.get_remote_yield() * kRemoteYieldTolerance
-                    : std::max(budget.get_remote_yield(), budget.get_remote_pressure() * kIdleGarbageShare);
+                    : std::max(budget.get_remote_yield(), budget.remote_pressure * kIdleGarbageShare);
     const JobPlan compaction =
         choose_remote_compaction(std::max(kMinRemoteGarbageShare * (1 + budget.write_pressure), min_share));
     if (compaction.kind != JobKind::kNone && can_start(compaction.kind)) return compaction;
@@ -138,8 +138,8 @@ class Planner {
     if (snapshot_.is_writer_waiting) return {};
     if (has_local_garbage(kIdleGarbageShare) && snapshot_.log.free_slot_count >= Log::kSpareSlotCount)
       return plan_if(true, JobKind::kCompactLocal);
-    const JobPlan compaction = choose_remote_compaction(std::max(
-        kIdleGarbageShare, snapshot_.budget.get_remote_pressure() * CleaningBudget::kMaxRemoteYield));
+    const JobPlan compaction = choose_remote_compaction(
+        std::max(kIdleGarbageShare, snapshot_.budget.remote_pressure * CleaningBudget::kMaxRemoteYield));
     if (compaction.kind != JobKind::kNone && can_start(compaction.kind)) return compaction;
     return plan_if(findings_.can_compress, JobKind::kCompress);
   }

@@ -36,6 +36,11 @@ constexpr double kPressureSegmentCount = 32;
 constexpr double kLoadSeconds = 0.1;
 constexpr double kIdleBusyCount = 1.0 / 16;
 
+// Jobs may take this many CPUs before remote survivors yield to new items. Their transfers take as much
+// again, both here and at the lenders.
+constexpr double kRemoteCpusPerWorker = 1.0 / 6;
+constexpr double kMinRemoteCpuCount = 1.0 / 2;
+
 // Memory pressure is reported this many pages before eviction starts.
 constexpr uint32_t kPressureFreePages = 8;
 
@@ -153,6 +158,13 @@ void SpaceAccountant::record_load(const SpaceSnapshot& snapshot, uint32_t busy_c
     budget.write_pressure = std::lerp(std::exchange(has_writer_waited_, false) ? 1 : 0, budget.write_pressure,
                                       std::exp(-segment_count / kPressureSegmentCount));
   }
+  const CacheOptions& options = store_.get_options();
+  const double cpu_share =
+      busy_count_ / std::max(kMinRemoteCpuCount, options.worker_count * kRemoteCpusPerWorker);
+  // Both terms stay near 0 until their resource is almost used up.
+  budget.remote_pressure =
+      std::min(1.0, std::max(std::pow(cpu_share, 4), std::pow(budget.write_pressure, 2)));
+  if (options.survivor_policy != SurvivorPolicy::kAdaptive) budget.remote_pressure = 0;
   if (count >= reported_segment_count_ + geometry.slots_per_page &&
       snapshot.local_surplus < int64_t{kPressureFreePages} * geometry.slots_per_page) {
     reported_segment_count_ = count;

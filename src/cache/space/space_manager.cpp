@@ -356,10 +356,11 @@ bool SpaceManager::try_start_eviction(const SpaceSnapshot& snapshot, JobKind kin
   Segment* segment =
       kind == JobKind::kEvictLocal ? selector_.find_local_victim() : selector_.find_remote_victim(snapshot);
   if (segment == nullptr) return false;
-  const CleaningPlan plan = selector_.plan_eviction(snapshot, *segment);
+  CleaningPlan plan = selector_.plan_eviction(snapshot, *segment);
   eviction_time_ = now_;
   if (kind == JobKind::kEvictRemote) {
     remote_eviction_time_ = now_;
+    if (store_.get_options().survivor_policy == SurvivorPolicy::kDrop) plan.max_survivor_share = 0;
     add_job({.kind = kind,
              .job = std::make_unique<DirectoryCleaner>(*segment, plan),
              .goal = plan.goal,

@@ -39,17 +39,17 @@ struct CleaningBudget {
   static constexpr double kMaxLocalYield = 1.0 / 2;
   static constexpr double kMaxRemoteYield = 0.9;
 
-  double get_remote_pressure() const { return std::max(cpu_pressure, write_pressure * write_pressure); }
   // The share of its segment that each cleaning should free. It is 0 in a tenant whose items fit.
   double get_local_yield() const { return cpu_pressure * get_overflow_share(kMaxLocalYield); }
-  double get_remote_yield() const { return get_remote_pressure() * get_overflow_share(kMaxRemoteYield); }
+  double get_remote_yield() const { return remote_pressure * get_overflow_share(kMaxRemoteYield); }
   double get_overflow_share(double max_share) const {
     return eviction_share < kMinOverflowShare ? 0 : std::min(eviction_share, max_share);
   }
 
-  double cpu_pressure = 0;    // The square of the recent share of one CPU that jobs took.
-  double write_pressure = 0;  // The recent share of client segments for which a writer waited or evicted.
-  double eviction_share = 0;  // The recently evicted bytes for each byte of client segments.
+  double cpu_pressure = 0;     // The square of the recent share of one CPU that jobs took.
+  double write_pressure = 0;   // The recent share of client segments for which a writer waited or evicted.
+  double remote_pressure = 0;  // 0 with spare CPU and link, and 1 if new items leave nothing of one of them.
+  double eviction_share = 0;   // The recently evicted bytes for each byte of client segments.
 };
 
 // Of the jobs in progress.

@@ -21,6 +21,7 @@ CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<Metada
                              .slots_per_job_thread = 1,
                              .secret = options.seed,
                              .runs_in_virtual_time = true,
+                             .survivor_policy = options.survivor_policy,
                              .metadata_budget = std::move(metadata_budget)};
   cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
   cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {

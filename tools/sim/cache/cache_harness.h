@@ -23,6 +23,7 @@ struct HarnessOptions {
   uint32_t job_thread_count = 1;  // However small the tenant is.
   uint64_t seed = 1;
   bool compresses_values = false;
+  SurvivorPolicy survivor_policy = SurvivorPolicy::kAdaptive;
 };
 
 // Thread-safe.

@@ -11,7 +11,7 @@ namespace {
 
 class ComparisonRun {
  public:
-  explicit ComparisonRun(const bench::Workload& workload)
+  ComparisonRun(const bench::Workload& workload, SurvivorPolicy survivor_policy)
       : workload_(workload),
         tenant_(workload.tenants.front()),
         result_{.name = workload.name,
@@ -21,7 +21,7 @@ class ComparisonRun {
         memory_bytes_(result_.local_bytes + result_.remote_bytes),
         format_(0, tenant_.key_bytes, tenant_.seed),
         cache_(workload.page_bytes, result_.local_bytes, result_.remote_bytes, tenant_.seed,
-               workload.compresses_values),
+               workload.compresses_values, survivor_policy),
         small_lru_(tenant_, static_cast<uint64_t>(kSmallLruShare * memory_bytes_),
                    bench::kMemcachedItemOverheadBytes),
         equal_lru_(tenant_, memory_bytes_, bench::kMemcachedItemOverheadBytes) {}
@@ -144,8 +144,8 @@ uint64_t get_borrowed_bytes(const bench::Workload& workload) {
   return bytes;
 }
 
-Comparison compare_with_lru(const bench::Workload& workload) {
-  return ComparisonRun(workload).replay_requests();
+Comparison compare_with_lru(const bench::Workload& workload, SurvivorPolicy survivor_policy) {
+  return ComparisonRun(workload, survivor_policy).replay_requests();
 }
 
 }  // namespace memtide::sim

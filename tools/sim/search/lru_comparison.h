@@ -54,6 +54,7 @@ struct Comparison {
 // The memory that the first tenant borrows: all above the floors of the other tenants without requests.
 uint64_t get_borrowed_bytes(const bench::Workload& workload);
 
-Comparison compare_with_lru(const bench::Workload& workload);
+Comparison compare_with_lru(const bench::Workload& workload,
+                            SurvivorPolicy survivor_policy = SurvivorPolicy::kAdaptive);
 
 }  // namespace memtide::sim

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <condition_variable>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -34,6 +35,7 @@ struct SearchOptions {
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   size_t worst_count = 10;
   std::filesystem::path output_directory = "search-results";
+  SurvivorPolicy survivor_policy = SurvivorPolicy::kAdaptive;
   bool checks_bounds = false;
 };
 
@@ -108,7 +110,7 @@ std::vector<Comparison> run_cases(const std::vector<SearchCase>& cases, const Se
     case_finished.wait(lock, [&] { return used_bytes == 0 || used_bytes + bytes <= options.memory_bytes; });
     used_bytes += bytes;
     lock.unlock();
-    comparisons[index] = compare_with_lru(cases[index].workload);
+    comparisons[index] = compare_with_lru(cases[index].workload, options.survivor_policy);
     lock.lock();
     used_bytes -= bytes;
     if (++finished_count % kProgressInterval == 0)
@@ -197,6 +199,13 @@ void add_search_command(CLI::App& app) {
                      "The number of seeds to list and to write as workload files");
   command.add_option("--output-directory", options->output_directory,
                      "For results.csv and the workload files");
+  const std::map<std::string, SurvivorPolicy> survivor_policies{{"adaptive", SurvivorPolicy::kAdaptive},
+                                                                {"fetch", SurvivorPolicy::kFetch},
+                                                                {"drop", SurvivorPolicy::kDrop}};
+  command
+      .add_option("--survivors", options->survivor_policy, "For the items that outlive their remote segment")
+      ->transform(CLI::CheckedTransformer(survivor_policies).description("adaptive, fetch or drop"))
+      ->default_str("adaptive");
   command.add_flag("--check", options->checks_bounds,
                    "Exit with 1 if over 1% exceed the first bound, or any exceeds the second");
   add_fleet_search_command(command);

@@ -5,11 +5,12 @@
 namespace memtide::sim {
 
 SimulatedCache::SimulatedCache(uint32_t page_bytes, uint64_t local_bytes, uint64_t remote_bytes,
-                               uint64_t seed, bool compresses_values)
+                               uint64_t seed, bool compresses_values, SurvivorPolicy survivor_policy)
     : harness_({.page_bytes = page_bytes,
                 .local_pages = static_cast<uint32_t>(local_bytes / page_bytes),
                 .seed = seed,
-                .compresses_values = compresses_values}) {
+                .compresses_values = compresses_values,
+                .survivor_policy = survivor_policy}) {
   // As the market does, lease no more than the cache can address.
   auto page_count = static_cast<uint32_t>(
       std::min<uint64_t>(remote_bytes / page_bytes, harness_.get_usage().max_remote_pages));

@@ -22,7 +22,7 @@ struct CacheWork {
 class SimulatedCache {
  public:
   SimulatedCache(uint32_t page_bytes, uint64_t local_bytes, uint64_t remote_bytes, uint64_t seed,
-                 bool compresses_values);
+                 bool compresses_values, SurvivorPolicy survivor_policy);
 
   // `seconds` counts from construction, and never decreases.
   void advance_time(double seconds);

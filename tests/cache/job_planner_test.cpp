@@ -1,0 +1,120 @@
+// The order of precedence of maintenance jobs.
+#include "cache/space/job_planner.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace memtide {
+namespace {
+
+// A borrower whose reserves are complete, with no slot to spare in either tier.
+SpaceSnapshot make_full_borrower() {
+  SpaceSnapshot snapshot{.local_count = 256,
+                         .live_count = 1000,
+                         .reserve_count = 4,
+                         .writer_reserve_count = 2,
+                         .remote_reserve_count = 3,
+                         .output_reserve_count = 2,
+                         .max_output_count = 2,
+                         .max_staged_count = 32,
+                         .can_demote = true};
+  snapshot.log = {.free_slot_count = 4, .client_slot_count = 2, .head_limit = 3};
+  snapshot.remote.usable_slot_count = 768;
+  snapshot.remote.free_slot_count = 3;
+  snapshot.findings.is_remote_victim_first = true;
+  return snapshot;
+}
+
+// As writers would.
+void take_slots(SpaceSnapshot& snapshot, uint32_t slot_count) {
+  snapshot.log.free_slot_count -= slot_count;
+  snapshot.log.client_slot_count -= std::min(slot_count, snapshot.log.client_slot_count);
+  snapshot.local_surplus -= slot_count;
+}
+
+TEST(JobPlannerTest, AFullTenantEvictsOnlyOnceNothingElseFreesASlot) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kNone);
+  take_slots(snapshot, 1);
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictRemote);
+  snapshot.wait.awaits_lent_pages = true;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kAwaitLentPages);
+  snapshot.findings.local_garbage_share = 0.1;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kCompactLocal);
+  snapshot.findings.remote_garbage_shares = {0.6, 0.6};
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kCompactRemote);
+  snapshot.findings.has_expired_items = true;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kExpire);
+  snapshot.clean_count = 1;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kKeepReadItems);
+  snapshot.is_writer_waiting = true;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kDropCleanCopy);
+}
+
+TEST(JobPlannerTest, GarbageBehindABusyLinkDelaysAnEvictionUntilAWriterMayNotWait) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  take_slots(snapshot, 2);
+  snapshot.findings.remote_garbage_shares = {0.6, 0.6};
+  JobKinds refused_kinds;
+  refused_kinds.set(static_cast<size_t>(JobKind::kCompactRemote)).set(static_cast<size_t>(JobKind::kDemote));
+  EXPECT_EQ(plan_next_job(snapshot, refused_kinds).kind, JobKind::kNone);
+  snapshot.wait.bypasses_network = true;
+  EXPECT_EQ(plan_next_job(snapshot, refused_kinds).kind, JobKind::kEvictLocal);
+}
+
+TEST(JobPlannerTest, WriteBehindEvictsNothingAndLeavesTheRemoteReserve) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  snapshot.optional_count = 60;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kNone);
+  ++snapshot.remote.free_slot_count;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kDemote);
+}
+
+TEST(JobPlannerTest, TheBudgetToleratesGarbageOnlyInATenantThatEvicts) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  take_slots(snapshot, 1);
+  snapshot.findings.local_garbage_share = 0.1;
+  snapshot.budget = {.cpu_pressure = 1, .write_pressure = 1, .remote_pressure = 1};
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kCompactLocal);
+  snapshot.budget.eviction_share = 0.5;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictRemote);
+}
+
+// Nothing is in progress, and every transfer is refused.
+TEST(JobPlannerTest, AWriterThatMayNotWaitAlwaysGetsAJobThatFreesALocalSlot) {
+  std::mt19937 random(1);
+  const auto draw_share = [&] { return static_cast<double>(random() % 5) / 4; };
+  JobKinds refused_kinds;
+  for (const JobKind kind : {JobKind::kUpload, JobKind::kMove, JobKind::kCompactRemote,
+                             JobKind::kFetchGarbage, JobKind::kFetchReleased}) {
+    refused_kinds.set(static_cast<size_t>(kind));
+  }
+  for (int count = 0; count < 100'000; ++count) {
+    SpaceSnapshot snapshot = make_full_borrower();
+    take_slots(snapshot, 2 + (random() % 3));
+    snapshot.is_writer_waiting = true;
+    snapshot.wait = {.bypasses_network = true, .slot_wait = kMaxWriterWait};
+    snapshot.budget = {draw_share(), draw_share(), draw_share(), draw_share()};
+    snapshot.can_demote = random() % 2 == 0;
+    snapshot.optional_count = random() % 64;
+    snapshot.staged_count = random() % 3;
+    snapshot.upload_count = random() % 3;
+    snapshot.clean_count = random() % 2;
+    snapshot.eviction_run_count = random() % 8;
+    snapshot.remote.free_slot_count = random() % 8;
+    snapshot.remote.releasing_slot_count = random() % 8;
+    snapshot.remote.unavailable_slot_count = random() % 8;
+    snapshot.findings = {.local_garbage_share = draw_share(),
+                         .remote_garbage_shares = {draw_share()},
+                         .has_expired_items = random() % 2 == 0,
+                         .can_compress = random() % 2 == 0};
+    const JobKind kind = plan_next_job(snapshot, refused_kinds).kind;
+    ASSERT_TRUE(kind == JobKind::kDropCleanCopy || kind == JobKind::kCompactLocal ||
+                kind == JobKind::kEvictLocal)
+        << "case " << count << " has kind " << static_cast<int>(kind);
+  }
+}
+
+}  // namespace
+}  // namespace memtide
