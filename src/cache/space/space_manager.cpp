@@ -417,7 +417,7 @@ JobContext SpaceManager::make_context(const SpaceSnapshot& snapshot, const Activ
     return other.is_running && other.kind >= JobKind::kKeepReadItems;
   });
   const int64_t coming_count = snapshot.log.reclaiming_slot_count + snapshot.pending_block_count +
-                               snapshot.clean_count - snapshot.jobs.drop_count +
+                               (selector_.find_clean_segment(snapshot) != nullptr ? 1 : 0) +
                                (snapshot.can_await_uploads() ? snapshot.count_uploads() : 0);
   return {
       .store = store_,

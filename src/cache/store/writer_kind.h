@@ -8,7 +8,7 @@
 namespace memtide {
 
 enum class WriterKind : uint8_t {
-  kFill,    // Stores a key that has recently missed, on any connection, so the database has its value.
+  kFill,    // Stores a key that has recently missed, on any connection, so gets wait behind it.
   kLoader,  // Its connection only writes, so no retrieval waits behind it.
   kOther,
 };
