@@ -1,4 +1,5 @@
 // Which writes wait, and which items are lost, when writers outrun the link or the cleaner.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -124,6 +125,31 @@ TEST_F(WriterWaitTest, FillsWaitForABoundedShareOfTheTimeAndSaturateTheLink) {
   EXPECT_LE(first_.blocked_time, milliseconds(200 + (5000 / 200)));
   // The link has carried about 4,500 of the 15,000 items.
   EXPECT_LT(first_.count_lost_items(), 15'000 - 1800 - 4200);
+}
+
+TEST_F(WriterWaitTest, FillsNeverWaitForACongestedLinkAndStillSaturateIt) {
+  for (const Incarnation lender : {1, 2})
+    harness_.get_lender(lender).set_link_limited_until(TimePoint::max());
+  run_for(seconds(5), [&](int64_t) {
+    for (int count = 0; count < 3; ++count) first_.queue_fill();
+  });
+  EXPECT_EQ(first_.max_latency, Duration());
+  EXPECT_LT(first_.count_lost_items(), 15'000 - 1800 - 4200);
+}
+
+// Known issue: a new cart whose get has missed passes for a fill.
+TEST_F(WriterWaitTest, ABurstOfCartsThatFollowTheirMissesOnACongestedLinkLosesNothing) {
+  for (const Incarnation lender : {1, 2})
+    harness_.get_lender(lender).set_link_limited_until(TimePoint::max());
+  run_for(seconds(4), [&](int64_t tick) {
+    if (tick % 2 == 0) first_.queue_fill();
+  });
+  ASSERT_EQ(harness_.get_counter(Counter::kEvictedItems), 0);
+  run_for(seconds(1), [&](int64_t tick) {
+    for (int count = 0; count < 580 && tick == 0; ++count) first_.queue_fill();
+  });
+  const uint32_t lost_count = first_.count_lost_items();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 TEST_F(WriterWaitTest, AFillOfAnotherConnectionsMissGetsNoBackpressure) {

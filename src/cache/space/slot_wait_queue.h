@@ -5,9 +5,8 @@
 // 1. While lent pages will return, every write waits for them, until none has arrived for kMaxWriterWait.
 // 2. A write waits for the network only while leased slots are free or compactable, and for at most
 //    kMaxWriterWait. After that long without a slot or a transfer, none waits until a transfer has succeeded.
-// 3. A fill is no load, and all of its waits count under rule 5, also those for the cleaner. It is not
-// exempt,
-//    since a new session passes for one.
+// 3. A fill never waits for a congested link. A new session passes for one, so rule 5 applies otherwise, and
+//    also counts its waits for the cleaner.
 // 4. A loader gets backpressure. It leaves half of the free slots and clean copies to the other writes.
 // 5. Those together wait for at most 1/200 of the time, with a burst of kMaxWriterWait.
 //
