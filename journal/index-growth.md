@@ -31,5 +31,9 @@ The headroom ends after 5 s or two epochs without a new peak of entries, or when
 
 ## Open
 
+The figures above are from before record directories and the planner. One run after them, on CPUs that a full build also used, kept 313,000 sets/s or more and evicted nothing under
+the recalls. Its longest set took 61 ms, and 122 ms in the period without recalls or a resize, so it neither confirms nor refutes the bound of 20 ms. The index shrank once in it while the entries were still growing;
+the cause is not known.
+
 A writer whose shard does fill still waits until the resize reaches it: up to 1.5 s at 100 million entries (extrapolated). That takes a jump of the insertion rate to about a
 million a second in a tenant whose index is tight, or a shard five standard deviations above the mean.
