@@ -70,7 +70,8 @@ With 66 borrowers on only 5 CPUs, an owner at 500 MB/s evicted nothing, but the 
 a further lender after 50 ms of silence, so they borrowed three times their need and used the idle memory up. Keeping the offers of a lender with many requests did not help.
 
 A drain on those CPUs, on a machine at a load of 200, borrowed three times its need too, and lost 5% of the items: the borrowers then took pages from each other at the new lenders, whose recalls the command does not count.
-That may also explain the loss of the large drain. Under a notice of over 5 s a borrower now waits for its first request, which a test in virtual time shows; neither drain was measured again.
+That may also explain the loss of the large drain. Under a notice of over 5 s a borrower now waits for its first request. The same drain, at a load of 135, then took 10 s instead of 60, and 298 of 4.8 million items were evicted,
+which the command did not count. The large drain was not measured again. In these runs the 66 simultaneous fills had lost 0.1% to 2% beforehand, for a cause that was not traced.
 Under an owner's short notice it still asks further lenders.
 
 ## Tests replaced
