@@ -68,6 +68,7 @@ The borrower's two transfer threads take 1.5 cores in a drain, and maintenance 0
 | Test | Replacement |
 | --- | --- |
 | `RemoteTierTest.UploadsPreferALenderThatIsNotCongested` | `ALenderWithASlowLinkTakesFewSegments`: a slow link instead of a flag, the same hits, and no wait |
+| `RemoteTierTest.BackloggedLenderGetsNoFurtherTransfer` | `ALenderWithAFullLinkGetsNoTransfer`, with the same bounds |
 | `RemoteTierTest.ADamagedReadBackIsRepeated` | `DamageDuringAMoveLosesOnlyTheDamagedRecords`. **Weaker:** up to 25 of 6,000 items miss with 3% of the reads damaged, where none did. |
 | `RemoteTierTest.ATenantBorrowsSixteenTimesItsSize` | Values of 688 bytes instead of 560 |
 | `ItemsThatAreBeingReadStayLocal`, `AFullTenantReleasesItsOldestPagesWithoutMovingTheirItems` | The same bounds, with 10 and 3 more local pages for the directories |

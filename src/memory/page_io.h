@@ -63,10 +63,6 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool has_long_outage() const { return has_long_outage_.load(std::memory_order_relaxed); }
   // False if its items are lost.
   bool holds_pages(TimePoint now) const { return has_lease(now) && !has_crashed(); }
-  // The link to this lender has no spare bandwidth, so page transfers are slowed.
-  bool is_congested(TimePoint now) const {
-    return now < congestion_end_time_.load(std::memory_order_relaxed);
-  }
   // Transfers wait for the link or for a silent lender, and not for a CPU. A writer that waited for them
   // would be held to the link's pace.
   bool is_link_limited(TimePoint now) const {
@@ -74,15 +70,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
   }
   // Transfers have recently waited for `max_bandwidth`. Most do so also far below that rate, so it is no lag.
   bool is_throttled(TimePoint now) const { return now < throttle_end_time_.load(std::memory_order_relaxed); }
-  // `max_bandwidth` times the round trip, as of the latest such wait: what is in flight without a queue.
-  uint64_t get_bandwidth_delay_bytes() const {
-    return bandwidth_delay_bytes_.load(std::memory_order_relaxed);
-  }
-  // Start no transfer that can wait: item reads fill the link, or it is congested and has a transfer already.
-  bool should_defer_transfers(TimePoint now) const {
-    return now < full_end_time_.load(std::memory_order_relaxed) || transfer_backlog_.is_stalled ||
-           (transfer_backlog_.transfer_count > 0 && is_congested(now));
-  }
+  // Item reads fill the link, so no transfer should start.
+  bool is_link_full(TimePoint now) const { return now < full_end_time_.load(std::memory_order_relaxed); }
   // The session has ended. A later one has a new Lender.
   bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
 
@@ -107,14 +96,9 @@ class Lender : public std::enable_shared_from_this<Lender> {
   // Of item reads, from their send to their reply or failure.
   LatencyHistogram& get_read_latency() { return read_latency_; }
   OutageWait& get_outage_wait() { return outage_wait_; }
-  void set_congested_until(TimePoint time) { congestion_end_time_.store(time, std::memory_order_relaxed); }
   void set_link_limited_until(TimePoint time) { lag_end_time_.store(time, std::memory_order_relaxed); }
   void set_throttled_until(TimePoint time) { throttle_end_time_.store(time, std::memory_order_relaxed); }
-  void set_bandwidth_delay_bytes(uint64_t byte_count) {
-    bandwidth_delay_bytes_.store(byte_count, std::memory_order_relaxed);
-  }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
-  void add_transfers(int count) { transfer_backlog_.transfer_count += count; }
   TransferBacklog& get_transfer_backlog() { return transfer_backlog_; }
   const TransferBacklog& get_transfer_backlog() const { return transfer_backlog_; }
 
@@ -122,11 +106,9 @@ class Lender : public std::enable_shared_from_this<Lender> {
   const Incarnation incarnation_;
   const std::string address_;
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
-  std::atomic<TimePoint> congestion_end_time_{TimePoint::min()};
   std::atomic<TimePoint> lag_end_time_{TimePoint::min()};
   std::atomic<TimePoint> throttle_end_time_{TimePoint::min()};
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
-  std::atomic<uint64_t> bandwidth_delay_bytes_{0};
   TransferBacklog transfer_backlog_;
   std::atomic<bool> is_suspect_{false};
   std::atomic<bool> is_silent_{false};

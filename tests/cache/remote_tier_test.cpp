@@ -113,11 +113,10 @@ TEST(RemoteTierTest, ALenderWithASlowLinkTakesFewSegments) {
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
 
-TEST(RemoteTierTest, BackloggedLenderGetsNoFurtherTransfer) {
+TEST(RemoteTierTest, ALenderWithAFullLinkGetsNoTransfer) {
   CacheHarness harness({.local_pages = 32, .remote_pages = 100});
   TestClient client(harness);
-  harness.get_lender(1).set_congested_until(TimePoint::max());
-  harness.get_lender(1).add_transfers(1);
+  harness.get_lender(1).set_full_until(TimePoint::max());
   store_range(client, 0, 14'000, 200);
   EXPECT_GT(harness.get_counter(Counter::kDemotedBytes), 50 * 16 * kKiB);
   EXPECT_GE(harness.get_usage().free_remote_pages, 45);

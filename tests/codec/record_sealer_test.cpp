@@ -71,21 +71,16 @@ TEST_F(RecordSealerTest, RejectsEveryBitFlipAndTruncation) {
     EXPECT_FALSE(open_record(sealed.substr(0, length), key_)) << "length " << length;
 }
 
-TEST_F(RecordSealerTest, OpensAnImageInPlaceUpToTheFirstDamagedRecord) {
+TEST_F(RecordSealerTest, EachRecordOfAnImageOpensAtItsOffset) {
   const std::string gap(kSealTagBytes, '\0');
   const std::string prefix = make_record(30) + gap + make_record(0) + gap;
   const std::string image = prefix + make_record(200) + gap;
   std::string sealed = image;
   sealer_.encrypt_image(key_, kSequence, sealed, {1, get_record_bytes}, sealed.data());
   EXPECT_EQ(open_record(sealed.substr(prefix.size()), key_, kSequence, prefix.size()), make_record(200));
-
-  std::string opened = sealed;
-  EXPECT_EQ(sealer_.decrypt_image(key_, kSequence, opened, {1, get_record_bytes}, opened.data()),
-            image.size());
-  EXPECT_EQ(opened.substr(prefix.size(), 201), make_record(200));
   sealed.back() ^= 1;
-  EXPECT_EQ(sealer_.decrypt_image(key_, kSequence, sealed, {1, get_record_bytes}, opened.data()),
-            prefix.size());
+  EXPECT_FALSE(open_record(sealed.substr(prefix.size()), key_, kSequence, prefix.size()));
+  EXPECT_EQ(open_record(sealed, key_, kSequence, 0), make_record(30));
 }
 
 TEST_F(RecordSealerTest, ThreadsMayShareASealer) {

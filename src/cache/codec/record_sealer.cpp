@@ -71,13 +71,4 @@ void RecordSealer::encrypt_image(const SealingKey& key, uint64_t sequence, std::
   }
 }
 
-size_t RecordSealer::decrypt_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
-                                   RecordFraming framing, char* destination) const {
-  size_t offset = 0;
-  while (const auto record =
-             decrypt_record(key, sequence, offset, image.subspan(offset), framing, destination + offset))
-    offset += record->size() + kSealTagBytes;
-  return offset;
-}
-
 }  // namespace memtide

@@ -64,11 +64,6 @@ class RecordSealer {
   void encrypt_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
                      RecordFraming framing, char* destination) const;
 
-  // The inverse of encrypt_image, with `destination` as for decrypt_record. Returns the length of the
-  // verified prefix: a damaged record also hides the start of the next one.
-  size_t decrypt_image(const SealingKey& key, uint64_t sequence, std::span<const char> image,
-                       RecordFraming framing, char* destination) const;
-
  private:
   const uint32_t thread_number_;
 };

@@ -65,20 +65,13 @@ LeasedSlotCounts LeasedPages::count_slots(TimePoint now) const {
   for (const auto& [incarnation, lender] : lenders_) {
     counts.page_count += lender.pages.size();
     if (lender.lender->get_state(now) != LenderState::kAvailable) {
-      counts.suspect_upload_count += lender.write_count;
       counts.unavailable_slot_count += lender.slots.get_free_count();
       continue;
     }
     const bool is_link_limited = lender.lender->is_link_limited(now);
     counts.is_link_limited |= is_link_limited;
-    if (lender.lender->is_throttled(now)) {
-      counts.is_throttled = true;
-      counts.bandwidth_delay_count = std::max<uint64_t>(
-          counts.bandwidth_delay_count, lender.lender->get_bandwidth_delay_bytes() / geometry_.segment_bytes);
-    }
+    counts.is_throttled |= lender.lender->is_throttled(now);
     has_prompt_slot |= !is_link_limited && lender.slots.get_free_count() > 0;
-    if (lender.lender->should_defer_transfers(now))
-      counts.backlogged_slot_count += lender.slots.get_free_count();
     counts.usable_slot_count += (lender.pages.size() - lender.release_count) * geometry_.slots_per_page;
     counts.releasing_slot_count +=
         (lender.release_count * geometry_.slots_per_page) - lender.slots.get_draining_count();

@@ -24,13 +24,8 @@ struct LeasedSlotCounts {
   uint32_t free_slot_count = 0;
   uint32_t releasing_slot_count = 0;    // Occupied, in the pages that are to be released.
   uint32_t unavailable_slot_count = 0;  // Free, at a lender that is not available.
-
-  uint32_t backlogged_slot_count = 0;  // Free, at a lender that takes no further upload now.
-  uint32_t suspect_upload_count = 0;   // At a lender that is not available.
-  // The segments that a throttled lender needs in flight to use `max_bandwidth`. The most of any lender.
-  uint32_t bandwidth_delay_count = 0;
-  bool is_link_limited = false;  // A lender lags, and no other has a free slot.
-  bool is_throttled = false;     // See Lender::is_throttled.
+  bool is_link_limited = false;         // A lender lags, and no other has a free slot.
+  bool is_throttled = false;            // See Lender::is_throttled.
 };
 
 class LeasedPages {

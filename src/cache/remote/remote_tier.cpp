@@ -115,7 +115,6 @@ RemoteStatus RemoteTier::get_status(TimePoint now, uint32_t released_slot_count)
   const int64_t max_count = std::max<int64_t>(status.directory_surplus, 0) +
                             subtract_saturating(status.releasing_slot_count, status.move_count);
   status.free_slot_count = std::min<int64_t>(status.free_slot_count, max_count);
-  status.backlogged_slot_count = std::min(status.backlogged_slot_count, status.free_slot_count);
   return status;
 }
 
@@ -347,7 +346,7 @@ bool RemoteTier::try_build_directory(Segment& segment, std::span<const char> byt
 }
 
 bool RemoteTier::has_capacity(const Lender& lender, TimePoint now) const {
-  return !lender.should_defer_transfers(now) && transfer_.has_capacity(lender, now);
+  return !lender.is_link_full(now) && transfer_.has_capacity(lender, now);
 }
 
 // Uploads and moves share the windows. Whichever has fewer in flight may exceed them, so neither starves.

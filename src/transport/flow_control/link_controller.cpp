@@ -77,9 +77,7 @@ void LinkController::apply_sample(const DelaySample& sample) {
     add_outage(opening_time - now, opening_time);
   }
   if (pacer_.is_link_limited()) record_lag(now);
-  if (!pacer_.is_congested()) return;
-  lender_.set_congested_until(now + kCongestionDuration);
-  if (now >= next_congestion_event_time_) {
+  if (pacer_.is_congested() && now >= next_congestion_event_time_) {
     next_congestion_event_time_ = now + kCongestionDuration;
     on_event_(LenderEvent::kCongested);
   }
@@ -140,11 +138,6 @@ Duration LinkController::get_read_deadline() const {
 Duration LinkController::get_probe_timeout() const {
   const std::scoped_lock lock(mutex_);
   return (get_time_scale() / kUsualSilenceDivisor) + (2 * base_round_trip_.get_value());
-}
-
-Duration LinkController::get_base_round_trip() const {
-  const std::scoped_lock lock(mutex_);
-  return base_round_trip_.get_value() + settings_.injected_latency.load();
 }
 
 size_t LinkController::get_max_backlog_bytes() const {

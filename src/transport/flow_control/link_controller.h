@@ -66,8 +66,6 @@ class LinkController {
   Duration get_read_deadline() const;
   // A shorter silence is neither a lost segment nor an outage.
   Duration get_probe_timeout() const;
-  // Without a queue, and with the injected latency.
-  Duration get_base_round_trip() const;
   TransferAllowance get_transfer_allowance(size_t unanswered_bytes) const;
   // See TransferBacklog::max_bytes.
   size_t get_max_backlog_bytes() const;

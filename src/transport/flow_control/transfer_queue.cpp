@@ -118,12 +118,7 @@ TimePoint TransferQueue::send_chunks(TimePoint now) {
       if (allowance.chunk_bytes == 0) return TimePoint::max();
       if (bandwidth_charge_.bytes_per_second != scheduler_.get_settings().max_bandwidth)
         bandwidth_charge_ = {};
-      if (bandwidth_charge_.end_time > now) {
-        lender_.set_bandwidth_delay_bytes(
-            static_cast<uint64_t>(static_cast<double>(bandwidth_charge_.bytes_per_second) *
-                                  to_seconds(controller_.get_base_round_trip())));
-        controller_.record_throttling(now);
-      }
+      if (bandwidth_charge_.end_time > now) controller_.record_throttling(now);
       const TimePoint send_time = std::max(chunk_time_ + allowance.gap, bandwidth_charge_.end_time);
       if (send_time > now) return std::min(send_time, now + kCheckInterval);
       send_chunk(entry, allowance.chunk_bytes, now);
