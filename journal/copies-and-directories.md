@@ -52,15 +52,19 @@ Each segment has a version of its copies, and a read that fails under an earlier
 A borrower with 3 workers and five lenders of 8 GiB, on loopback on a quiet host of 32 cores, under 5,000 gets and 2,000 sets a second. A drain's time
 is that of the command. The full size is 4 GiB local and 110 million values of 200 B.
 
-| Case | Result |
-| --- | --- |
-| Full size: fill | 51 s, where 150 MiB/s would take 150 s. 2.0 million items evicted for the index's headroom. |
-| Full size: drain of 8,137 MiB | 4.8 s, or 1.8 GB/s. 1.7 million items evicted for the same reason. |
-| Full size: SIGTERM of a lender; its owner fills at 500 MB/s | 3.4 s and no item lost; none lost |
-| Full size: immediate recall of 8 GiB | 35.4 million items, counted at once. No get or set took over 4.4 ms. |
-| 1 GiB local, 1,000 B values: drain, two runs | 3.6 s for 7,930 and 7,993 MiB, or 2.3 GB/s, and no item lost |
+| Case, one run each | The old manager | The new one, with the index's headroom bounded |
+| --- | --- | --- |
+| Full size: fill, where 150 MiB/s would take 150 s | 51 s, 2.0 million items evicted | 50 s, none |
+| Full size: drain of 8 GiB | 4.8 s, or 1.8 GB/s, 1.7 million evicted | 5.8 s, or **1.48 GB/s**, none |
+| Full size: SIGTERM of such a lender | 3.4 s, none lost | 5.3 s, none lost |
+| Full size: its owner fills at 500 MB/s | None lost | None lost |
+| Full size: immediate recall of 8 GiB | 35.4 million items, counted at once. No request took over 4.4 ms. | Not run |
+| 1 GiB local, 1,000 B values: drain of 8 GiB, two runs | 3.6 s, or 2.3 GB/s, none lost | Not run |
 
-The borrower's two transfer threads take 1.5 cores in a drain, and maintenance 0.17. On 5 CPUs of a busy host it reached 1.1 to 1.35 GB/s. Neither a fixed window of
+The target for the drain is 1.5 GB/s. Why the new manager's is slower was not found: its maintenance took 0.39 cores, and its transfers 1.17. "None" means no eviction and
+no miss in a sample of 220,000 keys. The script's count of items fell short by 2 to 5, about what its own probe's random sets should overwrite.
+
+With 1,000 B values the borrower's two transfer threads took 1.5 cores, and maintenance 0.17. On 5 CPUs of a busy host it reached 1.1 to 1.35 GB/s. Neither a fixed window of
 4 MiB nor four transfers for each lender changed that, and most of the borrower's profile is the kernel's copies.
 
 ## Tests that were replaced
