@@ -131,5 +131,22 @@ TEST(DirectoryLimitTest, SmallItemsFillAtMostThreeQuartersOfTheLocalPagesWithMet
   EXPECT_EQ(count_hits(client, 120'000, 30'000, 8), 30'000);
 }
 
+// The garbage makes remote compaction due, which has neither a leased slot nor a local one.
+TEST(LocalReleaseTest, EvictsRemoteSegmentsWhoseDirectoriesFillTheLocalPages) {
+  for (const bool releases_remote_pages : {false, true}) {
+    CacheHarness harness({.local_pages = 32, .remote_pages = 192});
+    TestClient client(harness);
+    store_range(client, 0, 12'000, 100);
+    for (uint32_t index = 0; index < 12'000; index += 2)
+      client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+    harness.release_local_pages(26);
+    for (const Incarnation lender : {1, 2})
+      harness.get_cache().release_remote_pages(lender, releases_remote_pages ? 96 : 0);
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_released_local_count(), 26);
+    EXPECT_EQ(harness.get_usage().remote_pages, releases_remote_pages ? 0 : 192);
+  }
+}
+
 }  // namespace
 }  // namespace memtide

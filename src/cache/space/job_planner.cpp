@@ -94,7 +94,10 @@ class Planner {
       // A fetch needs local space, which only an eviction makes unless a leased slot is on its way.
       const bool needs_eviction = compaction.kind == JobKind::kFetchGarbage && get_local_balance() < 0 &&
                                   (!snapshot_.can_demote || snapshot_.jobs.remote_gain <= 0);
-      return needs_eviction ? plan_eviction(JobKind::kEvictLocal) : JobPlan{};
+      if (!needs_eviction) return {};
+      // Directories beyond their limit can fill all local slots, and go only with their segments.
+      const bool evicts_remote = remote_.directory_surplus < 0 && findings_.is_remote_victim_first;
+      return plan_eviction(evicts_remote ? JobKind::kEvictRemote : JobKind::kEvictLocal);
     }
     // A release evicts only as it runs out of slots, since it can be canceled or get replacements.
     if (get_local_balance() >= 1 + snapshot_.log.head_limit ||
