@@ -86,6 +86,28 @@ TEST_F(LeaseTest, PreemptedPagesMoveAfterTheAcknowledgement) {
   expect_exact_ownership();
 }
 
+TEST_F(LeaseTest, HolderKeepsPagesWhoseIdleOfferWasStale) {
+  borrow_pages(1, 0, 20);
+  policies[0]->answer = {.preemptions = {{{get_incarnation(1), kFirst}, 8, 250ms, /*is_conditional=*/true}}};
+  borrow_pages(2, 0, 8);
+  EXPECT_EQ(return_pages(3), 3);
+  run_for(2 * kDrainStallTimeout);
+  EXPECT_EQ(policies[2]->outcomes.at(0).granted_pages, 3);
+  EXPECT_EQ(get_cache(1).get_remote_page_count(), 17);
+  EXPECT_EQ(get_status(1).counters.unreplaced_pages + get_status(1).counters.lost_pages, 0);
+  expect_exact_ownership();
+}
+
+TEST_F(LeaseTest, OwnersNoticeReplacesAConditionalOne) {
+  borrow_pages(1, 0, 20);
+  policies[0]->answer = {.preemptions = {{{get_incarnation(1), kFirst}, 20, 1s, /*is_conditional=*/true}}};
+  borrow_pages(2, 0, 20);
+  EXPECT_EQ(recall_pages(1, 20, 200ms), 20);
+  run_for(500ms);
+  EXPECT_EQ(get_cache(0).get_local_page_count(), kSizePages);
+  expect_exact_ownership();
+}
+
 TEST_F(LeaseTest, PagesOfSilentBorrowerAreNotLentAgainWithinItsTerm) {
   borrow_pages(1, 0, 20);
   isolate_server(1);

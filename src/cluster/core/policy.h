@@ -97,6 +97,8 @@ struct RequestAnswer {
     LeaseId lease;
     uint32_t page_count = 0;
     Duration notice{};
+    // The holder has offered the pages as idle. That bid may be stale, so it keeps those that it still needs.
+    bool is_conditional = false;
   };
 
   std::vector<Donation> donations;

@@ -322,9 +322,10 @@ uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
     return 0;
   }
   Lease& lease = entry->second;
-  // A shorter notice replaces a drain's or a reload's.
+  // A shorter notice replaces a drain's, a reload's or a conditional one.
   for (Notice& later : lease.notices) {
-    if (later.deadline > notice.deadline && later.destination == PageDestination{}) {
+    if (later.deadline > notice.deadline &&
+        (later.destination == PageDestination{} || later.is_conditional)) {
       later.page_count -= std::min(later.page_count,
                                    subtract_saturating(notice.page_count, lease.get_unrecalled_page_count()));
     }
@@ -410,13 +411,17 @@ std::vector<PageBatch> LenderSession::enforce_notices() {
   const auto is_unanswered = [&](const Notice& notice) {
     return notice.is_optional && notice.expiry <= context_.now && !is_acknowledged(notice);
   };
+  const auto is_declined = [&](const Notice& notice) {
+    return notice.is_conditional && notice.expiry <= context_.now;
+  };
   if (!is_overdue_ && context_.now >= get_overdue_time()) {
     is_overdue_ = true;
     context_.is_plan_due = true;
   }
   for (auto& [tenant, lease] : leases_) {
-    if (std::erase_if(lease.notices, is_unanswered) > 0) {
-      is_silent_ = true;
+    const bool has_unanswered_notice = std::erase_if(lease.notices, is_unanswered) > 0;
+    is_silent_ |= has_unanswered_notice;
+    if (std::erase_if(lease.notices, is_declined) > 0 || has_unanswered_notice) {
       context_.is_plan_due = true;
       announce_notices(tenant, lease);
     }

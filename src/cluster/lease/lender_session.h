@@ -32,10 +32,13 @@ class LenderSession {
     // As announced to the borrower. That of a drain or a reload follows `expiry`, so others can replace it.
     TimePoint deadline;
     PageDestination destination;
-    TimePoint expiry;             // When the remaining pages are fenced. Not before `deadline`.
+    TimePoint expiry;             // When the remaining pages are fenced, unless the notice is canceled.
     Duration progress_timeout{};  // Each returned page moves `expiry` at least this far ahead.
     // The pages are for a buyer and not for their owner, so an unacknowledged notice is canceled at `expiry`.
     bool is_optional = false;
+    // Canceled at `expiry` even if acknowledged. Its `deadline` is much later, so the borrower evicts
+    // nothing.
+    bool is_conditional = false;
     uint64_t sequence = 0;  // Of the change that has announced it.
     TimePoint start_time;
   };

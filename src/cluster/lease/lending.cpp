@@ -150,7 +150,8 @@ void Lending::open_order(Incarnation borrower, const wire::Request& request) {
     const uint32_t page_count =
         preemption.lease == lease ? 0 : std::min(remaining_pages, preemption.page_count);
     opened.deadline = std::max(opened.deadline, context_.now + notice + kOrderTimeout);
-    remaining_pages -= recall_pages(preemption.lease, page_count, destination, notice, answer.reason);
+    remaining_pages -= recall_pages(preemption.lease, page_count, destination, notice, answer.reason,
+                                    preemption.is_conditional);
   }
   opened.awaited_pages -= remaining_pages;
 }
@@ -212,7 +213,7 @@ void Lending::finish_order(Order& order, LenderSession& session) {
 }
 
 uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestination destination,
-                               Duration notice, const TradeReason& reason) {
+                               Duration notice, const TradeReason& reason, bool is_conditional) {
   const auto entry = sessions_.find(lease.borrower);
   if (entry == sessions_.end() || !entry->second.get_leases().contains(lease.tenant)) {
     return 0;
@@ -225,12 +226,14 @@ uint32_t Lending::recall_pages(LeaseId lease, uint32_t page_count, PageDestinati
     const bool is_purchase = destination.order != 0 ||
                              (receiver != nullptr && pool_.get_retained_page_count(*receiver) + page_count >
                                                          receiver->settings.size_pages);
-    page_count = session.add_notice(lease.tenant, {.page_count = page_count,
-                                                   .deadline = context_.now + notice,
-                                                   .destination = destination,
-                                                   .expiry = context_.now + std::max(notice, timeout),
-                                                   .progress_timeout = timeout,
-                                                   .is_optional = is_purchase});
+    page_count = session.add_notice(
+        lease.tenant, {.page_count = page_count,
+                       .deadline = context_.now + (is_conditional ? kDrainStallTimeout : notice),
+                       .destination = destination,
+                       .expiry = context_.now + std::max(notice, timeout),
+                       .progress_timeout = timeout,
+                       .is_optional = is_purchase,
+                       .is_conditional = is_conditional});
   } else {
     std::vector<PageBatch> batches(1);
     batches[0] = {.pages = session.recall_pages(lease.tenant, page_count), .destination = destination};

@@ -30,7 +30,7 @@ class Lending {
   // Gives pages in escrow to their order, or else to local tenants.
   void route_pages(std::vector<PageBatch> batches);
   uint32_t recall_pages(LeaseId lease, uint32_t page_count, PageDestination destination, Duration notice,
-                        const TradeReason& reason);
+                        const TradeReason& reason, bool is_conditional = false);
   // Recalls up to `page_count` pages from any leases.
   uint32_t recall_any_pages(uint32_t page_count, Duration notice, const TradeReason& reason);
   uint32_t cancel_overdue_recalls(TenantId receiver);

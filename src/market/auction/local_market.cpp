@@ -26,7 +26,8 @@ RequestAnswer list_sales(std::span<const Seller> sellers) {
   for (const Seller& seller : sellers) {
     if (seller.sold_pages == 0) continue;
     if (seller.lease) {
-      answer.preemptions.push_back({*seller.lease, seller.sold_pages, choose_notice(seller)});
+      answer.preemptions.push_back(
+          {*seller.lease, seller.sold_pages, choose_notice(seller), seller.sold_price.is_idle()});
     } else {
       answer.donations.push_back({seller.tenant, seller.sold_pages});
     }
