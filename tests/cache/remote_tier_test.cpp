@@ -84,6 +84,30 @@ TEST(RemoteTierTest, EvacuatesALenderToAnotherWithoutLoss) {
   EXPECT_EQ(count_hits(client, 0, 7000, 200), 7000);
 }
 
+TEST(RemoteTierTest, EvacuationLosesNothingWhileItsReplacementIsSuspect) {
+  constexpr uint32_t kItemCount = 3000;
+  for (int step_count = 4; step_count < 60; step_count += 4) {
+    SCOPED_TRACE(step_count);
+    CacheHarness harness({.local_pages = 64});
+    TestClient client(harness);
+    harness.lease_pages(1, 200);
+    store_range(client, 0, kItemCount, 900);
+    harness.lease_pages(2, 200);
+    harness.get_lender(2).set_suspect(true);
+    harness.get_network().set_link({.delay = std::chrono::milliseconds(20)});
+    harness.get_cache().release_remote_pages(1, 100);
+    for (int step = 0; step < step_count; ++step) harness.serve_blocked_client();
+    harness.get_cache().release_remote_pages(1, 100);
+    for (int step = 0; step < 300; ++step) harness.serve_blocked_client();
+    harness.get_network().set_link({});
+    harness.get_lender(2).set_suspect(false);
+    harness.advance_time(std::chrono::seconds(1));
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_usage().remote_pages, 200);
+    EXPECT_EQ(count_hits(client, 0, kItemCount, 900), kItemCount);
+  }
+}
+
 TEST(RemoteTierTest, CanceledReleaseKeepsItsPagesAndTheirItems) {
   CacheHarness harness({.local_pages = 32});
   TestClient client(harness);

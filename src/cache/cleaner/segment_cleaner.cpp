@@ -37,7 +37,9 @@ Job::Progress SegmentCleaner::run_step(const JobContext& context) {
   const Log& log = context.store.get_log();
   if (!has_segment(log)) return Progress::kFinished;
   if (is_remote_ && survivors_.empty()) return start_read(context);
-  if (is_remote_ && position_ == 0 && !context.has_spare_slots && context.can_wait) return Progress::kWaiting;
+  // The uploads that were to free slots for this fetch may have stalled. Its items then stay at their lender.
+  if (is_remote_ && position_ == 0 && !context.has_spare_slots)
+    return context.can_wait ? Progress::kWaiting : Progress::kFinished;
   if (!is_remote_ && !log.is_complete(segment_)) return Progress::kPolling;
   ItemReviewer reviewer(context, plan_, segment_);
   for (size_t batch = 0; batch < kBatchesPerStep; ++batch) {
