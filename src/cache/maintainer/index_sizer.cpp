@@ -62,10 +62,11 @@ uint32_t IndexSizer::count_excess_blocks(double entry_count) const {
 }
 
 void IndexSizer::track_growth(const MaintenanceConditions& conditions, const IndexState& index) {
-  if (conditions.now > peak_.time + kMaxGrowthPause || index.epoch > peak_.epoch + kMaxGrowthPauseEpochs ||
-      conditions.capacity_count * (1 + kMinHeadroom) < peak_.capacity_count) {
-    headroom_ = 0;
-  }
+  // There is no update during a resize, so the entries may have grown all that time.
+  const bool has_paused =
+      index.entry_count <= peak_.entry_count &&
+      (conditions.now > peak_.time + kMaxGrowthPause || index.epoch > peak_.epoch + kMaxGrowthPauseEpochs);
+  if (has_paused || conditions.capacity_count * (1 + kMinHeadroom) < peak_.capacity_count) headroom_ = 0;
   if (index.entry_count > peak_.entry_count)
     peak_ = {conditions.now, index.epoch, index.entry_count, conditions.capacity_count};
 }
