@@ -178,6 +178,7 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
   };
   const auto describe_borrowed = [&](const LeaseSnapshot& lease) {
     json description = describe_lease(lease);
+    description["lender_incarnation"] = format_incarnation(lease.peer_incarnation);
     description["read_p99_seconds"] = describe_p99(history.get_recent_read_latency(lease.peer_node));
     return description;
   };

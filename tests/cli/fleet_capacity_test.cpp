@@ -101,5 +101,28 @@ TEST_F(FleetCapacityTest, ReservationDoesNotHoldThePagesOfACrashedOrDrainedLende
   EXPECT_EQ(count_held_pages(), 100);
 }
 
+TEST(TenantLossesTest, CountsRecallsAtReplacementsAndNotAtUnrelatedLenders) {
+  const auto make_status = [](const json& page_counts) {
+    json status{{"tenants", json::array({{{"name", "shop"}, {"evicted_items", 0}}})},
+                {"losses", json::array()}};
+    for (const auto& [lender, page_count] : page_counts.items()) {
+      status["borrowed"].push_back(
+          {{"tenant", "shop"}, {"lender_incarnation", lender}, {"page_count", page_count}});
+    }
+    return status;
+  };
+  const json before = make_status({{"drained", 50}, {"grown", 10}, {"unrelated", 10}});
+  json after = make_status({{"grown", 30}, {"new", 28}, {"unrelated", 9}});
+  for (const auto& [lender, item_count] :
+       {std::pair("drained", 1), {"grown", 10}, {"new", 100}, {"unrelated", 1000}}) {
+    after["losses"].push_back({{"tenant", "shop"},
+                               {"lender_incarnation", lender},
+                               {"recalled_items", item_count},
+                               {"lender_lost_items", 0},
+                               {"unreplaced_pages", 0}});
+  }
+  EXPECT_EQ(count_tenant_losses(before, after, "shop", "drained").get_total(), 111);
+}
+
 }  // namespace
 }  // namespace memtide

@@ -78,6 +78,14 @@ uint64_t count_reachable_pages(std::map<std::string, uint64_t> idle_pages, const
   return page_count + estimate_sampled_pages(offers, subtract_saturating(kMaxLendersPerTenant, lender_count));
 }
 
+uint64_t count_borrowed_pages(const json& status, const json& tenant_name, const json& lender_incarnation) {
+  for (const json& lease : status.at("borrowed")) {
+    if (lease.at("tenant") == tenant_name && lease.at("lender_incarnation") == lender_incarnation)
+      return lease.at("page_count");
+  }
+  return 0;
+}
+
 // Sums `key` over the tenant's loss records at the lenders for which `includes_lender` is true.
 template <typename Predicate>
 uint64_t sum_losses(const json& status, const json& tenant_name, const char* key, Predicate includes_lender) {
@@ -110,7 +118,10 @@ LostItems count_tenant_losses(const json& before, const json& after, const json&
   if (old_tenant == nullptr || new_tenant == nullptr) return {};
   const auto get_increase = [&](const char* key, bool includes_all_lenders) {
     const auto includes_lender = [&](const json& lender) {
-      return includes_all_lenders || lender == lender_incarnation;
+      const uint64_t old_page_count = count_borrowed_pages(before, tenant_name, lender);
+      const bool is_replacement =
+          old_page_count == 0 || count_borrowed_pages(after, tenant_name, lender) > old_page_count;
+      return includes_all_lenders || lender == lender_incarnation || is_replacement;
     };
     return subtract_saturating(sum_losses(after, tenant_name, key, includes_lender),
                                sum_losses(before, tenant_name, key, includes_lender));

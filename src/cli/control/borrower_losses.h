@@ -25,13 +25,14 @@ struct LostItems {
   // Such as "120 items (100 were in pages taken back before they could move, 20 were ...)".
   std::string describe_causes() const;
 
-  uint64_t recalled_count = 0;     // In pages that the lender has fenced.
+  uint64_t recalled_count = 0;     // In pages that the lender or a replacement has fenced.
   uint64_t evicted_count = 0;      // By the tenants that have vacated pages without a replacement.
   uint64_t lender_lost_count = 0;  // With a lease that has ended, at any lender.
 };
 
 // The items that `tenant_name` has lost between two /v1/status of its server, with a recall by the server
-// that has `lender_incarnation`. Other lenders' recalls do not count.
+// that has `lender_incarnation`. Another lender's recalls count only if its lease is new or has grown, since
+// it then holds replacements.
 LostItems count_tenant_losses(const nlohmann::json& before, const nlohmann::json& after,
                               const nlohmann::json& tenant_name, const nlohmann::json& lender_incarnation);
 
