@@ -53,6 +53,8 @@ class MaintenancePool {
   MaintenancePool& operator=(const MaintenancePool&) = delete;
 
   uint32_t get_max_thread_count() const { return max_thread_count_; }
+  // See CacheOptions.
+  const std::shared_ptr<std::atomic<double>>& get_busy_count() const { return busy_count_; }
   // Ensures that a step of `job` starts after this call. Takes no lock if one is already due.
   void request_run(const std::shared_ptr<Job>& job);
   // Waits for the current slices. The job never runs again.
@@ -65,6 +67,7 @@ class MaintenancePool {
   void start_thread();
   void run_jobs();
 
+  const std::shared_ptr<std::atomic<double>> busy_count_ = std::make_shared<std::atomic<double>>(0);
   std::atomic<size_t> max_thread_count_;
   std::mutex mutex_;
   std::condition_variable job_queued_;

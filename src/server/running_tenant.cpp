@@ -28,6 +28,7 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
                    .maintenance_thread_count = resources.maintenance.get_max_thread_count(),
                    .secret = generate_secret(),
                    .callbacks = std::move(callbacks),
+                   .server_busy_count = resources.maintenance.get_busy_count(),
                    .metadata_budget = resources.metadata_budget},
       resources.arena, resources.transfer, resources.start_time);
   has_started_ = true;

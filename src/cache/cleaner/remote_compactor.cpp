@@ -32,13 +32,13 @@ Job::Progress RemoteCompactor::run_step(const JobContext& context) {
         return finish_job();
       }
       if (survivors_.empty()) return finish_job();
+      if (!reader_.start_reads(context, survivors_)) return Progress::kRefused;
       pack_survivors(context.store.get_geometry());
       if (!reserve_outputs(context)) {  // The directories have no space.
         result_.sources.front().outcome = JobResult::Outcome::kNeedsLocalSlots;
         return finish_job();
       }
       tickets_.clear();
-      if (!reader_.start_reads(context, survivors_)) return Progress::kRefused;
       phase_ = Phase::kRead;
       return Progress::kAdvanced;
     case Phase::kRead:

@@ -1,7 +1,7 @@
 // Frees leased slots without a local one: reads the survivors of several remote segments, sorts them by
 // deadline, and uploads them as fewer segments. It fills its outputs, so its last source can keep some.
 //
-// It has its outputs before it reads. A move commits after the upload, under the key's lock, and
+// It has its slots before it reads. A move commits after the upload, under the key's lock, and
 // only if the index or the chain still refers to the source. Until then the sources serve all reads, so a
 // failure at any point loses nothing.
 #pragma once

@@ -49,6 +49,9 @@ struct CacheOptions {
   bool runs_in_virtual_time = false;
   SurvivorPolicy survivor_policy = SurvivorPolicy::kAdaptive;
   CacheCallbacks callbacks;
+  // The recent mean number of threads that run jobs, or wait for a CPU to do so, over all of a server's
+  // tenants.
+  std::shared_ptr<std::atomic<double>> server_busy_count = std::make_shared<std::atomic<double>>(0);
   std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>();
 };
 

@@ -9,7 +9,7 @@
 namespace memtide {
 namespace {
 
-// Each tier keeps a share of its slots free ahead of need, which rises with the write pressure. A borrower's
+// Each tier keeps a share of its slots free ahead of need, which rises with the load. A borrower's
 // local reserve also holds the segments in flight.
 constexpr double kMinReserveShare = 1.0 / 512;
 constexpr double kMaxReserveShare = 1.0 / 64;
@@ -36,8 +36,8 @@ constexpr double kPressureSegmentCount = 32;
 constexpr double kLoadSeconds = 0.1;
 constexpr double kIdleBusyCount = 1.0 / 16;
 
-// Jobs may take this many CPUs before remote survivors yield to new items. Their transfers take as much
-// again, both here and at the lenders.
+// A server's jobs may take this many CPUs before remote survivors yield to new items. Their transfers take as
+// much again, both here and at the lenders.
 constexpr double kRemoteCpusPerWorker = 1.0 / 6;
 constexpr double kMinRemoteCpuCount = 1.0 / 2;
 
@@ -68,7 +68,7 @@ SpaceSnapshot SpaceAccountant::take_snapshot(TimePoint now, UnixSeconds unix_now
       std::max(1U, limit_pipeline(log.page_count * geometry.slots_per_page * kMaxStagedShare));
 
   // The pressure takes the space of items only in a tenant that evicts in any case, so it starts no eviction.
-  const double optional_pressure = snapshot.budget.write_pressure;
+  const double optional_pressure = std::max(snapshot.budget.write_pressure, snapshot.budget.remote_pressure);
   const double pressure =
       optional_pressure *
       std::clamp((snapshot.budget.eviction_share / CleaningBudget::kMinOverflowShare) - 1, 0.0, 1.0);
@@ -136,7 +136,9 @@ uint32_t SpaceAccountant::count_unused_slots(const SpaceSnapshot& snapshot) cons
 void SpaceAccountant::record_load(const SpaceSnapshot& snapshot, uint32_t busy_count) {
   const Geometry& geometry = store_.get_geometry();
   const double elapsed_seconds = to_seconds(snapshot.now - std::exchange(load_time_, snapshot.now));
-  busy_count_ = std::lerp(busy_count, busy_count_, std::exp(-elapsed_seconds / kLoadSeconds));
+  const double mean_count = std::lerp(busy_count, busy_count_, std::exp(-elapsed_seconds / kLoadSeconds));
+  const double server_busy_count = *store_.get_options().server_busy_count +=
+      mean_count - std::exchange(busy_count_, mean_count);
   CleaningBudget budget = budget_;
   budget.cpu_pressure = std::min(1.0, busy_count_ * busy_count_);
   has_writer_waited_ |= snapshot.is_writer_waiting || (snapshot.can_demote && snapshot.wait.bypasses_network);
@@ -160,7 +162,7 @@ void SpaceAccountant::record_load(const SpaceSnapshot& snapshot, uint32_t busy_c
   }
   const CacheOptions& options = store_.get_options();
   const double cpu_share =
-      busy_count_ / std::max(kMinRemoteCpuCount, options.worker_count * kRemoteCpusPerWorker);
+      server_busy_count / std::max(kMinRemoteCpuCount, options.worker_count * kRemoteCpusPerWorker);
   // Both terms stay near 0 until their resource is almost used up.
   budget.remote_pressure =
       std::min(1.0, std::max(std::pow(cpu_share, 4), std::pow(budget.write_pressure, 2)));

@@ -22,6 +22,10 @@ class SpaceAccountant {
         releaser_(releaser),
         dictionary_maintainer_(dictionary_maintainer) {}
 
+  ~SpaceAccountant() { *store_.get_options().server_busy_count -= busy_count_; }
+  SpaceAccountant(const SpaceAccountant&) = delete;
+  SpaceAccountant& operator=(const SpaceAccountant&) = delete;
+
   // Fills the members up to can_demote.
   SpaceSnapshot take_snapshot(TimePoint now, UnixSeconds unix_now) const;
   // `busy_count` threads have run jobs since the previous call.

@@ -1,0 +1,78 @@
+# Space: a planner, concurrent jobs and write-behind
+
+## Problem
+
+One thread cleaned for a tenant, and a segment had one location. Freeing a local slot needed an upload, which needed a leased slot, which needed a read-back, whose
+survivors needed a local slot. With three quarters of its data borrowed, a tenant sustained 0.1 to 0.7 of memcached's rate, and 2.4 to 18 bytes crossed the network for
+each one written. The design is in [architecture.md](../docs/architecture.md#space).
+
+## Decisions
+
+| Question | Choice | Alternative, and why not |
+| --- | --- | --- |
+| Remote eviction | It only scans the directory and leaves the survivors. Compaction is a separate job that sees them as a segment with garbage. | One job that evicts until its output is full: with 5% of survivors it evicts 19 segments ahead of need. |
+| Outputs of local jobs | The log's shared open segments, and two spare slots for each further job | Open segments for each job: 3.5% of a tenant of 1,024 slots would be half-empty heads (estimated). Not built. |
+| When to evict | One balance over both tiers, which counts clean copies and the jobs in progress | Separate rules for each tier, as before |
+| No free leased slot | The survivors go through local slots | None: a recall can take the reserve, and a tier of under 16 slots has none |
+| Reserve of a full borrower | 1/512 to 1/8 of the local slots, with the load | A fixed 1/64, which an idle tenant would pay with items. Not built. |
+| Copying a record | Under its key's lock, with one lookup | Two lookups and a retry, as before, which an expiry that changes in place makes racy |
+
+## Survivors
+
+Simulated, `memtide-sim search --first-seed 3000000 --seeds 40`, the 9 borrowing workloads. With spare CPU the adaptive rule fetches.
+
+| Rule | Misses / LRU | Bytes transferred / written | Within the second bound |
+| --- | --- | --- | --- |
+| Read segments back (29aa4e5) | 0.970 | 2.57 | 9 |
+| Fetch survivors, or adaptive | 0.974 | 1.76 | 9 |
+| `--survivors drop`, which still compacts garbage | 1.016 | 1.43 | 8 |
+
+Measured at fb4b7ce on a quiet machine, three runs: 1 GiB local and 3 GiB borrowed, 3 workers on 5 CPUs, steps of 2 s. Rates are thousands of operations a second.
+memcached has 4 GiB, and extstore 1 GiB and 3 GiB in tmpfs. Their steps lasted 0.6 s.
+
+| Workload | Rate | Hit ratio | Transferred / written | p99, ms | memcached: p99; hits | extstore: p99; hits |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 KB uniform, multi-get of 4 | 60 | 0.64 | 2.6 to 2.7 | 0.7 to 0.9 | 0.3; 0.61 | 0.5; 0.18 |
+| | 90 | 0.63 | 1.7 | 1.2 to 10 | 0.4; 0.61 | 0.6 to 1.3; 0.18 |
+| | 160 | 0.58 to 0.60 | 1.15 to 1.20 | 9 to 41 | 0.9 to 2.4; 0.61 | 3 to 69; 0.18 |
+| 2 KB carts, half sets | 100 | 0.61 | 4.0 to 4.2 | 0.6 | 0.2; 0.59 | 0.2; 0.15 |
+| | 200 | 0.60 | 1.8 to 2.0 | 4 to 25 | 0.3 to 0.6; 0.58 | 0.3; 0.15 |
+| | 400 | 0.54 to 0.55 | 1.25 to 1.32 | 11 to 25 | 0.9 to 1.7; 0.58 | Fails gets |
+| 2 KB Zipf, multi-get of 16 | 500 | 0.90 | 2.9 to 3.8 | 1.1 to 4.5 | 0.5; 0.89 | 0.8 to 2.1; 0.57 |
+| | 700 | 0.90 | 2.9 | 1.8 to 3.3 | 2.4 to 13; 0.89 | Over 130 |
+
+So the throughput is about memcached's, but the rate with a p99 under 2 ms is a quarter of it for carts, and about half at 16 KB. In the Zipf row the workers saturate
+first, so maintenance keeps fetching. The reserves then grew only after writers had waited, which is the likely cause of the p99; they now follow the load too.
+
+With 16 workers and saturating sets, uploads reached 1.4 to 1.7 GB/s with values of 16 KB, on 1.4 to 1.9 CPUs of maintenance, and 0.53 to 0.60 GB/s with 200 B, on 2.2.
+No thread of the borrower was saturated, and the limit has not been found. 813c450 reached 0.47 and 0.15.
+
+## Wrong guesses and failures
+
+- **Survivors yield at one CPU of maintenance,** with the square of that share. At 16 KB the machine saturated at 119,000 operations a second with 0.74 CPU, while 2.0 bytes
+  still crossed (one run, shared host). Transfers cost as much again as the jobs.
+- **The budget counts one tenant's jobs.** Five tenants on a saturated host of 4 cores each saw a light load, and fetched 37 MB/s of survivors. It now counts the server's.
+- **Waiting writers show a limited link.** A value of several segments always waits for the cleaner. Survivors were dropped beside an idle link, and sessions missed 2.4 times as
+  often as under LRU. The share of waits now counts squared.
+- **Write-behind ends the losses of sessions that pass for fills.** It only covers a quarter of the local size. In a full tenant, fills of several segments also evicted the newest
+  local items: seeds 3000070, 3000080 and 3000097 missed 1.35, 1.24 and 1.09 times as often as LRU. With fills under rule 5 they miss 0.99, 1.00 and 1.00 times as often.
+- **All fills can share rule 5.** On a link that remote hits saturate, one stall of 200 ms was followed by no shedding and 4,393 failed gets (simulated). Fills stay exempt there.
+- **Write-behind may take open segments.** In a small tenant that opens another, without an end.
+- **A release takes the free leased slots at once,** so the survivors of its segments had no output. Without a free slot, victims now come from the pages that stay.
+- **A compression step that runs out of slots** leaves garbage, whose compaction started the same step again.
+- **The size.** The aim was 1,500 lines. The planner, the jobs and the rules for chains, flushes and waits take 2,900 in `space` and 1,400 in `cleaner`.
+
+## Replaced tests
+
+| Test | Now | Reason |
+| --- | --- | --- |
+| `FillsNeverWaitAndStillSaturateTheLink` | The same bounds on a congested link, and rule 5's bound otherwise | Fills share the allowance |
+| `AFillOfAnotherConnectionsMissNeverWaits`, `FillsThatSaturateTheLinkDoNotStarveALoader` | Rule 5's bound for the fills | Likewise |
+| `TheRefillsOfAFullTenantAreNotHeld*` | At most 200 ms, not less than 200 ms | Likewise |
+| `RareBurstsOfOtherWritesLoseNothing`, `ABurstOfCartsThatFollowTheirMisses*` | Bursts of 580 items, not 400. The second passes, and has a new expected failure on a congested link. | 400 fit the clean copies |
+| `SilentLenderDelaysOnlyThePagesThatAreNotExpedited` | 12 to 16 pages leave at once, not up to 8. The lenders become suspect after 50 ms. | Clean copies; the transport now detects stalls |
+| `FreeLocalPagesReplaceReleasedRemoteOnes` | No longer expected to fail | Fixed |
+| `ASetAfterFlushingAFullIndex*` | 90 sets, which fit one segment, not 100 | A full tenant has one free slot, and the two steps that free another also finish this small sweep |
+| `LocalItemsTakeNoSpaceInARoundOfReads` | 4,000 small items, not 5,000 | Their directories reached the limit of metadata |
+| `StaleValueTest::start_evacuation` | Steps until the first read | It is no longer the first job |
+| `ModelTest.Concurrent*` | Two maintenance threads. The test of dictionaries lets maintenance finish every 100 steps. | Compression takes only spare time |
