@@ -56,7 +56,8 @@ No thread of the borrower was saturated, and the limit has not been found. 813c4
   often as under LRU. The share of waits now counts squared.
 - **Write-behind ends the losses of sessions that pass for fills.** It only covers a quarter of the local size. In a full tenant, fills of several segments also evicted the newest
   local items: seeds 3000070, 3000080 and 3000097 missed 1.35, 1.24 and 1.09 times as often as LRU. With fills under rule 5 they miss 0.99, 1.00 and 1.00 times as often.
-- **All fills can share rule 5.** On a link that remote hits saturate, one stall of 200 ms was followed by no shedding and 4,393 failed gets (simulated). Fills stay exempt there.
+- **All fills can share rule 5.** On a link that remote hits saturate, one stall of 200 ms was followed by no shedding and 4,393 failed gets (simulated). Fills stay exempt there,
+  which needs both the pacer's signal and that of a link full of reads: with only the first, one seed of two still failed. With both, none of eight does.
 - **Write-behind may take open segments.** In a small tenant that opens another, without an end.
 - **A release takes the free leased slots at once,** so the survivors of its segments had no output. Without a free slot, victims now come from the pages that stay.
 - **A compression step that runs out of slots** leaves garbage, whose compaction started the same step again.

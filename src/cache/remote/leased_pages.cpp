@@ -63,6 +63,7 @@ LeasedSlotCounts LeasedPages::count_slots(TimePoint now) const {
   LeasedSlotCounts counts;
   bool has_prompt_slot = false;
   for (const auto& [incarnation, lender] : lenders_) {
+    counts.is_link_full |= lender.lender->is_link_full(now);
     counts.page_count += lender.pages.size();
     if (lender.lender->get_state(now) != LenderState::kAvailable) {
       counts.unavailable_slot_count += lender.slots.get_free_count();

@@ -24,6 +24,7 @@ struct LeasedSlotCounts {
   uint32_t free_slot_count = 0;
   uint32_t releasing_slot_count = 0;    // Occupied, in the pages that are to be released.
   uint32_t unavailable_slot_count = 0;  // Free, at a lender that is not available.
+  bool is_link_full = false;            // Item reads leave nothing of a lender's link.
   bool is_link_limited = false;         // A lender lags, and no other has a free slot.
   bool is_throttled = false;            // See Lender::is_throttled.
 };

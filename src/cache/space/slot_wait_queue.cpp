@@ -207,7 +207,8 @@ bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceSnapshot& snapsho
   const bool is_short =
       snapshot.log.client_slot_count + snapshot.log.reclaiming_slot_count + clean_count_ < margin_count / 2;
   lane.has_opened_segment &= is_short && !has_timed_out_;
-  bool may_wait = awaits_network_ && !(kind == WriterKind::kFill && snapshot.remote.is_link_limited);
+  const bool is_congested = snapshot.remote.is_link_limited || snapshot.remote.is_link_full;
+  bool may_wait = awaits_network_ && !(kind == WriterKind::kFill && is_congested);
   if (kind == WriterKind::kLoader) may_wait &= std::min(get_wait(lane), link_wait_) < kMaxWriterWait;
   if (kind != WriterKind::kLoader) may_wait &= wait_allowance_ > Duration();
   return !may_wait && (lane.was_blocked || lane.has_opened_segment);

@@ -231,15 +231,17 @@ void SpaceManager::advance_epoch(const SpaceSnapshot& snapshot) {
   store_.get_policy().advance_epoch({time.epoch, time.get_horizon(), capacity_bytes});
 }
 
-// Each further job that copies needs spare slots. Writers get those back if no job can replace them.
+// Each further job that copies needs spare slots. Writers get those back if no job can replace them, and a
+// release of pages does at once.
 void SpaceManager::update_thread_demand(const SpaceSnapshot& snapshot, bool has_job) {
   const uint32_t thread_count =
       std::min(1 + static_cast<uint32_t>(accountant_.get_busy_count() / kMaxThreadUtilization),
                store_.get_job_thread_count());
   thread_demand_ = has_job ? thread_count : 1;
-  const bool is_stuck = !has_job && jobs_.empty() && snapshot.is_writer_waiting;
+  const bool needs_slots =
+      snapshot.release_count > 0 || (!has_job && jobs_.empty() && snapshot.is_writer_waiting);
   const uint32_t job_count =
-      std::clamp(snapshot.jobs.copying_count, is_stuck ? 1 : thread_count, store_.get_job_thread_count());
+      std::clamp(snapshot.jobs.copying_count, needs_slots ? 1 : thread_count, store_.get_job_thread_count());
   if (const uint32_t slot_count = (job_count - 1) * Log::kSpareSlotCount;
       slot_count != snapshot.log.job_slot_count)
     store_.get_log().set_job_slot_count(slot_count);
@@ -257,6 +259,9 @@ MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& loc
     }
     if (plan.kind == JobKind::kNone) {
       if (jobs_.empty()) inspector_.clear_idle_garbage();
+      if (snapshot.release_count > 0 &&
+          snapshot.log.job_slot_count > store_.get_log().get_status().job_slot_count)
+        return MaintenanceStatus::kWorking;  // The PageReleaser may have lacked those slots.
       // The end of a transfer requests maintenance, but neither a timeout nor a grace period does.
       const bool is_polling = snapshot.is_writer_waiting || snapshot.log.has_deferred_work ||
                               store_.get_chains().has_deferred_chains();
