@@ -69,6 +69,27 @@ TEST(StalledUploadTest, OnlyTheUploadsThatDoNotFitAreRefused) {
   EXPECT_EQ(harness.get_counter(Counter::kOutOfMemoryStores), kClientCount - stored_count);
 }
 
+TEST(StalledUploadTest, AbandonedSetDoesNotFollowItsRefusedRetry) {
+  constexpr size_t kClientCount = 100;
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 64});
+  const std::string half_value = make_value(0, 112'500);
+  SessionClient abandoning(harness);
+  std::deque<SessionClient> clients;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    clients.emplace_back(&abandoning).set_limits(kSmallLimits);
+    clients.back().send_request(fmt::format("ms k {}\r\n{}", 2 * half_value.size(), half_value), 4000);
+  }
+  for (SessionClient& client : clients) client.send_request(half_value, 4000);
+  size_t refused_count = 0;
+  for (SessionClient& client : clients) {
+    abandoning.append_input("ms k 3\r\nold\r\n");
+    abandoning.register_writes({{.has_peer_closed = true}});
+    refused_count += client.send_request("\r\n") == "NS\r\n" ? 1 : 0;
+    ASSERT_NE(abandoning.send_request("mg k s\r\n"), "HD\r\nHD s3\r\n");
+  }
+  EXPECT_GT(refused_count, 0);
+}
+
 // The chunk size, and whether the session receives values by itself.
 class StreamingTest : public LargeValueTest, public testing::WithParamInterface<std::tuple<size_t, bool>> {
  protected:

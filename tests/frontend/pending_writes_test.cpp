@@ -93,7 +93,8 @@ bool drains_hot_key(bool is_set) {
     client.end_wait();
     client.remove_writes(1);
     const Admission admission = client.admit_write(7, 0, now, is_set);
-    if (admission == Admission::kSupersede) client.finish_superseding_write(7, 0, now, /*has_stored=*/true);
+    if (admission == Admission::kSupersede)
+      client.finish_superseding_write(7, 0, now, /*has_completed=*/true);
     if (admission == Admission::kWait)
       client.add_writes({&write, 1}, {.rank = {table.take_sequence()}, .arrival_time = now});
   }
@@ -109,7 +110,7 @@ TEST(PendingWritesTest, QueueOfAHotCounterDrainsWhileItsClientsKeepWriting) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(drains_hot_key(/*is_set=*/false)), "drains_hot_key");
 }
 
-TEST(PendingWritesTest, OnlyAStoredSetSupersedesAndOnlyAWriteThatHasNotBeenAdmitted) {
+TEST(PendingWritesTest, OnlyACompletedSetSupersedesAndOnlyAWriteThatHasNotBeenAdmitted) {
   PendingWrites table;
   PendingWrites::Client first(table, [] {});
   PendingWrites::Client second(table, [] {});
@@ -117,7 +118,7 @@ TEST(PendingWritesTest, OnlyAStoredSetSupersedesAndOnlyAWriteThatHasNotBeenAdmit
                    {.rank = {table.take_sequence()}, .has_peer_closed = true});
   for (const uint64_t hash : {7, 8}) {
     ASSERT_EQ(second.admit_write(hash, 0, kStartTime, /*is_set=*/true), Admission::kSupersede);
-    second.finish_superseding_write(hash, 0, kStartTime, /*has_stored=*/hash == 8);
+    second.finish_superseding_write(hash, 0, kStartTime, /*has_completed=*/hash == 8);
   }
   EXPECT_EQ(first.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kExecute);
   EXPECT_EQ(second.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kWait);
@@ -148,7 +149,7 @@ struct ModelConnection {
                                     ? Admission::kExecute
                                     : client.admit_write(hash, executed_count, {}, is_set(executed_count));
     if (admission == Admission::kSupersede)
-      client.finish_superseding_write(hash, executed_count, {}, /*has_stored=*/true);
+      client.finish_superseding_write(hash, executed_count, {}, /*has_completed=*/true);
     is_waiting = hash == 0 ? !client.admit_flush() : admission == Admission::kWait;
     if (!is_waiting) client.remove_writes(++executed_count);
   }

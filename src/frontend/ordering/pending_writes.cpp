@@ -162,15 +162,15 @@ PendingWrites::Admission PendingWrites::Client::admit_write(uint64_t hash, uint6
   }
   if (has_writes()) queue_->admitted_hash = hash;
   if (!supersedes_writes) return has_conflict ? Admission::kConflict : Admission::kExecute;
-  // Those writes must neither run after this one, nor be skipped if it fails.
+  // Those writes must neither run after this one, nor be skipped if it has to wait.
   static_cast<void>(lock.release());
   return Admission::kSupersede;
 }
 
 void PendingWrites::Client::finish_superseding_write(uint64_t hash, uint64_t request_index,
-                                                     TimePoint arrival_time, bool has_stored) {
+                                                     TimePoint arrival_time, bool has_completed) {
   const std::scoped_lock lock(std::adopt_lock, table_.mutex_);
-  if (!has_stored) return;
+  if (!has_completed) return;
   auto& entries = table_.entries_.at(hash);
   auto* const end = entries.begin() + find_own_entry(entries, request_index);
   entries.erase(std::remove_if(entries.begin(), end,

@@ -158,9 +158,9 @@ class PendingWrites::Client {
   // For the connection's next request. `arrival_time` is that of its newest input. `is_set` is true if
   // it stores its value unconditionally.
   Admission admit_write(uint64_t hash, uint64_t request_index, TimePoint arrival_time, bool is_set = false);
-  // Takes the arguments of admit_write. Without `has_stored`, it supersedes nothing.
+  // Takes the arguments of admit_write. Without `has_completed`, it supersedes nothing.
   void finish_superseding_write(uint64_t hash, uint64_t request_index, TimePoint arrival_time,
-                                bool has_stored);
+                                bool has_completed);
   // A flush follows all writes that were registered before its first call. After false, wait for `on_wake`.
   bool admit_flush();
   // For a get that waits for a fill. Returns false if another connection waits for this one. Otherwise the

@@ -318,7 +318,9 @@ OperationResult Session::resolve_write(CacheAccess& access, size_t index, WriteD
   const Operation& operation = context_->batch.get_operations()[index];
   if (decision == WriteDecision::kSupersede) {
     const OperationResult result = access.execute_operation(operation);
-    sequencer_.finish_superseding_write(operation, index, result.status == Status::kOk);
+    // A set that is refused removes the key's value, which the earlier set must not restore.
+    sequencer_.finish_superseding_write(
+        operation, index, result.status != Status::kWouldBlock && result.status != Status::kNeedsRemoteRead);
     return result;
   }
   access_state_.finish_operation();

@@ -68,8 +68,8 @@ class WriteSequencer {
     return tenant_.pending_writes.empty() ? WriteDecision::kExecute : admit_among_writes(operation, offset);
   }
   // Must follow the execution of that write at once after WriteDecision::kSupersede.
-  void finish_superseding_write(const Operation& operation, size_t offset, bool has_stored) {
-    client_.finish_superseding_write(operation.hash, executed_count_ + offset, arrival_time_, has_stored);
+  void finish_superseding_write(const Operation& operation, size_t offset, bool has_completed) {
+    client_.finish_superseding_write(operation.hash, executed_count_ + offset, arrival_time_, has_completed);
   }
   // True if the next request has arrived with the close on an idle connection.
   bool has_late_request() const { return has_late_request_; }
