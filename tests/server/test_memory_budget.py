@@ -4,6 +4,7 @@ import random
 import resource
 import select
 import signal
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
@@ -181,6 +182,26 @@ def test_slow_readers_of_compressed_values_stay_within_the_budget(fleet):
         for reader in readers:
             reader.read_line()
         assert server.connect("shop").stats()[b"memtide_buffered_bytes"] <= 4 * MIB
+
+
+@pytest.mark.parametrize("value_bytes", [1000, 15_000])
+@pytest.mark.parametrize("bottleneck", ["max_client_bandwidth", "unix_socket"])
+def test_replies_that_wait_for_the_rate_or_a_unix_socket_stay_within_the_budget(fleet, bottleneck, value_bytes):
+    with ExitStack() as stack:
+        path = stack.enter_context(tempfile.TemporaryDirectory()) + "/shop.sock"
+        keys = {bottleneck: path if bottleneck == "unix_socket" else "10MB/s"}
+        server = fleet.add_server("a", make_tenant("shop", "16MiB", max_buffered="4MiB", **keys))
+        fleet.start()
+        server.connect("shop").set("page", random.Random(1).randbytes(value_bytes))
+        endpoint = path if bottleneck == "unix_socket" else server.get_endpoint("shop")
+        readers = [stack.enter_context(closing(TextConnection(endpoint))) for _ in range(900)]
+        for reader in readers:
+            reader.send_bytes(b"get" + b" page" * 100 + b"\r\n")
+        for reader in readers:
+            reader.read_line()
+        statistics = server.connect("shop").stats()
+        assert statistics[b"memtide_buffered_bytes"] <= 4 * MIB
+        assert statistics[b"memtide_evicted_connections"] == 0
 
 
 def test_line_that_arrives_slowly_delays_no_other_line(fleet):

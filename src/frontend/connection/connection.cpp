@@ -18,6 +18,8 @@ constexpr size_t kMaxPrefetchedInputBytes = kMiB;
 constexpr size_t kSmallBufferBytes = Session::kSmallBufferBytes;
 // While memory is scarce, a turn has the budget to execute all that it reads.
 constexpr size_t kScarceWorkBytes = 256 * kKiB;
+// The most that it then sends at once without reserve_reply_bytes: its output limit, and one more reply.
+constexpr size_t kScarceReplyBytes = 2 * kSmallBufferBytes;
 constexpr size_t kMinReadBytes = 4 * kKiB;
 // Enough for a storage command with the longest key.
 constexpr size_t kCommandReadBytes = 384;
@@ -143,9 +145,10 @@ bool Connection::run_turn(TimePoint now, size_t work_bytes) {
   const uint64_t initial_bytes = count_transferred_bytes();
   const size_t free_bytes = get_free_bytes();
   if (has_short_write_) send_replies(worker_->output, 0);
-  if (free_bytes == 0 && is_writable_) is_writable_ = get_socket().is_writable();
-  if (is_writable_ && !has_failed_ && state_ != Session::State::kClosed)
-    execute_requests(now, work_bytes, free_bytes == 0);
+  is_memory_scarce_ = free_bytes == 0;
+  if (!has_failed_ && state_ != Session::State::kClosed && prepare_replies())
+    execute_requests(now, work_bytes);
+  if (is_writable_ && (is_memory_scarce_ || needs_input())) stream_->cancel_write();
   if (has_failed_ || (state_ == Session::State::kClosed && !has_short_write_)) return false;
   jobs_.add_work(kTurnWorkBytes + count_transferred_bytes() - initial_bytes);
   if (needs_input() && is_writable_ && !session_.has_partial_value() && !session_.is_within_long_line()) {
@@ -162,11 +165,16 @@ bool Connection::run_turn(TimePoint now, size_t work_bytes) {
   return true;
 }
 
-void Connection::execute_requests(TimePoint now, size_t work_bytes, bool is_scarce) {
+bool Connection::prepare_replies() {
+  if (is_memory_scarce_ && is_writable_) is_writable_ = stream_->prepare_write(kScarceReplyBytes);
+  return is_writable_;
+}
+
+void Connection::execute_requests(TimePoint now, size_t work_bytes) {
   const bool is_new_batch = state_ == Session::State::kNeedsInput;
   const Session::Limits limits =
-      is_scarce ? Session::Limits{kScarceWorkBytes, kSmallBufferBytes, kMinReadBytes}
-                : Session::Limits{work_bytes, work_bytes, kMaxReadBytes, now + worker_->slice_length};
+      is_memory_scarce_ ? Session::Limits{kScarceWorkBytes, kSmallBufferBytes, kMinReadBytes}
+                        : Session::Limits{work_bytes, work_bytes, kMaxReadBytes, now + worker_->slice_length};
   jobs_.add_work(process_input(now, std::min(limits.input_bytes, work_bytes), limits));
   has_read_remotely_ = is_awaiting_remote() || (has_read_remotely_ && !is_new_batch);
   // One send then takes the replies before and after the remote read. None waits for a second one.

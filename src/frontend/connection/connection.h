@@ -117,7 +117,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool can_execute() const;
   // What buffers may still take of that part of `max_buffered`. Memory is scarce without any of a quarter.
   size_t get_free_bytes(size_t divisor = 4) const;
-  void execute_requests(TimePoint now, size_t work_bytes, bool is_scarce);
+  // Returns false if further replies would stay in a buffer.
+  bool prepare_replies();
+  void execute_requests(TimePoint now, size_t work_bytes);
   void release_resources(size_t free_bytes);
   void account_buffers();
   void prefetch_items(TimePoint now);
@@ -141,7 +143,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   std::string_view get_input() const override { return input_.get_bytes(); }
   IpAddress get_peer_address() const override { return get_socket().get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
-  bool has_unsent_replies() const override { return has_short_write_; }
+  bool accepts_replies() override { return is_memory_scarce_ ? prepare_replies() : !has_short_write_; }
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
   bool reserve_reply_bytes(size_t byte_count) override;
   size_t get_level(size_t added_bytes) const override { return jobs_.get_level(added_bytes); }
@@ -160,8 +162,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   Session::State state_ = Session::State::kNeedsInput;
   bool is_readable_ = false;
   bool is_writable_ = true;
-  bool has_short_write_ = false;  // output_ is the rest of one, and not replies held for a remote read.
-  bool has_unsent_limit_ = true;  // See ClientSocket::set_unsent_limit.
+  bool has_short_write_ = false;   // output_ is the rest of one, and not replies held for a remote read.
+  bool has_unsent_limit_ = true;   // See ClientSocket::set_unsent_limit.
+  bool is_memory_scarce_ = false;  // In the current turn.
   bool has_close_event_ = false;
   bool has_sent_since_close_ = false;
   bool has_urgent_data_ = false;    // A read stops at its mark, so a short one does not show an empty socket.

@@ -35,8 +35,8 @@ class ClientChannel {
   // Sends or copies `replies`, and clears them. Of their last `repeatable_bytes`, it drops instead of copying
   // those that the socket does not take, and returns their number.
   virtual size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) = 0;
-  // True if the last send_replies had to copy bytes.
-  virtual bool has_unsent_replies() const { return false; }
+  // After send_replies: false if it would have to copy further ones.
+  virtual bool accepts_replies() { return true; }
   // Asks for the memory of a reply that it may have to copy. After false, `on_wake` follows.
   virtual bool reserve_reply_bytes(size_t /*byte_count*/) { return true; }
   // How many of the `max_bytes` that follow the input receive_bytes can return at once.

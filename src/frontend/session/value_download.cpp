@@ -46,7 +46,7 @@ void ValueDownload::send_referenced_values(SessionCall& call, std::unique_ptr<Va
   if (call.output.has_references() || repeatable_bytes >= kMinPieceBytes) {
     call.transferred_bytes += call.output.size();
     dropped_bytes = call.channel.send_replies(call.output, repeatable_bytes);
-    call.has_unsent_replies = call.channel.has_unsent_replies();
+    call.has_unsent_replies = !call.channel.accepts_replies();
   }
   if (!download) return;
   download->offset_ -= dropped_bytes;

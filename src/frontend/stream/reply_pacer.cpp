@@ -17,28 +17,55 @@ constexpr size_t kQuantaPerBurst = 4;
 size_t ReplyPacer::Client::acquire_bytes(size_t byte_count) {
   const std::scoped_lock lock(pacer_.mutex_);
   if (is_linked()) return 0;
-  const bool is_woken = std::exchange(is_waiting_, false);
+  const bool has_surplus = reserved_bytes_ > byte_count;
+  const bool is_first = start_attempt();
   if (pacer_.bytes_per_second_ == 0) return byte_count;
-  pacer_.add_tokens(Clock::now());
   const size_t quantum_bytes = pacer_.get_quantum_bytes();
   const auto token_bytes = static_cast<size_t>(pacer_.token_bytes_);
-  const bool may_send =
-      (is_woken || pacer_.queue_.empty()) && token_bytes >= std::min(byte_count, quantum_bytes);
+  const bool may_send = is_first && token_bytes >= std::min(byte_count, quantum_bytes);
   const size_t allowed_bytes = may_send ? std::min(byte_count, token_bytes) : 0;
   pacer_.token_bytes_ -= static_cast<double>(allowed_bytes);
-  if (allowed_bytes == byte_count) return allowed_bytes;
-  is_waiting_ = true;
-  needed_bytes_ = std::min(byte_count - allowed_bytes, quantum_bytes);
-  pacer_.queue_.insert(is_woken && !may_send ? pacer_.queue_.begin() : pacer_.queue_.end(), *this);
-  pacer_.schedule_wakeup(static_cast<double>(pacer_.queue_.front().needed_bytes_) - pacer_.token_bytes_);
+  if (has_surplus) pacer_.wake_clients();
+  if (allowed_bytes < byte_count)
+    wait_for_tokens(std::min(byte_count - allowed_bytes, quantum_bytes), is_first && !may_send);
   return allowed_bytes;
 }
 
 void ReplyPacer::Client::return_bytes(size_t byte_count) {
   const std::scoped_lock lock(pacer_.mutex_);
-  pacer_.token_bytes_ += static_cast<double>(byte_count);
+  const bool had_reservation = has_reservation();
+  pacer_.token_bytes_ += static_cast<double>(byte_count + std::exchange(reserved_bytes_, 0));
   if (is_linked()) pacer_.queue_.erase(pacer_.queue_.iterator_to(*this));
   is_waiting_ = false;
+  if (had_reservation) pacer_.wake_clients();
+}
+
+bool ReplyPacer::Client::reserve_bytes(size_t byte_count) {
+  const std::scoped_lock lock(pacer_.mutex_);
+  if (is_linked()) return false;
+  const bool is_first = start_attempt();
+  if (pacer_.bytes_per_second_ == 0) return true;
+  if (!is_first || pacer_.token_bytes_ < static_cast<double>(byte_count)) {
+    wait_for_tokens(byte_count, is_first);
+    return false;
+  }
+  pacer_.token_bytes_ -= static_cast<double>(byte_count);
+  reserved_bytes_ = byte_count;
+  return true;
+}
+
+bool ReplyPacer::Client::start_attempt() {
+  const bool is_first = std::exchange(is_waiting_, false) || has_reservation() || pacer_.queue_.empty();
+  pacer_.token_bytes_ += static_cast<double>(std::exchange(reserved_bytes_, 0));
+  pacer_.add_tokens(Clock::now());
+  return is_first;
+}
+
+void ReplyPacer::Client::wait_for_tokens(size_t byte_count, bool is_first) {
+  is_waiting_ = true;
+  needed_bytes_ = byte_count;
+  pacer_.queue_.insert(is_first ? pacer_.queue_.begin() : pacer_.queue_.end(), *this);
+  pacer_.schedule_wakeup(static_cast<double>(pacer_.queue_.front().needed_bytes_) - pacer_.token_bytes_);
 }
 
 void ReplyPacer::set_rate(uint64_t bytes_per_second) {
@@ -64,13 +91,15 @@ void ReplyPacer::schedule_wakeup(double missing_bytes) {
       std::max(missing_bytes / static_cast<double>(bytes_per_second_), 0.5 / kQuantaPerSecond));
   timer_.expires_after(std::chrono::ceil<Duration>(delay));
   timer_.async_wait([lifetime = weak_from_this()](const boost::system::error_code&) {
-    if (const auto pacer = lifetime.lock()) pacer->wake_clients();
+    const auto pacer = lifetime.lock();
+    if (!pacer) return;
+    const std::scoped_lock lock(pacer->mutex_);
+    pacer->is_timer_armed_ = false;
+    pacer->wake_clients();
   });
 }
 
 void ReplyPacer::wake_clients() {
-  const std::scoped_lock lock(mutex_);
-  is_timer_armed_ = false;
   add_tokens(Clock::now());
   for (double unclaimed_bytes = token_bytes_; !queue_.empty();) {
     const Client& client = queue_.front();

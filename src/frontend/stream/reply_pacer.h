@@ -26,7 +26,7 @@ class ReplyPacer : public std::enable_shared_from_this<ReplyPacer> {
    public:
     explicit Client(ReplyPacer& pacer) : pacer_(pacer) {}
     ~Client() {
-      if (is_waiting_) return_bytes(0);
+      if (is_waiting_ || has_reservation()) return_bytes(0);
     }
     Client(const Client&) = delete;
     Client& operator=(const Client&) = delete;
@@ -35,21 +35,31 @@ class ReplyPacer : public std::enable_shared_from_this<ReplyPacer> {
     void set_callback(std::function<void()> callback) { callback_ = std::move(callback); }
     // False if a write needs no acquire_bytes.
     bool is_active() const {
-      return is_waiting_ || pacer_.bytes_per_second_.load(std::memory_order_relaxed) > 0;
+      return is_waiting_ || reserved_bytes_ > 0 ||
+             pacer_.bytes_per_second_.load(std::memory_order_relaxed) > 0;
     }
     bool is_waiting() const { return is_waiting_; }
     // Returns how many of `byte_count` may be sent now. If those are fewer, the callback follows.
     size_t acquire_bytes(size_t byte_count);
-    // For acquired bytes that the socket has not taken. It ends the wait.
+    // For acquired bytes that the socket has not taken. It ends the wait and the reservation.
     void return_bytes(size_t byte_count);
+    // Reserves tokens for the next acquire_bytes, at most the burst. After false, the callback follows.
+    bool reserve_bytes(size_t byte_count);
+    bool has_reservation() const { return reserved_bytes_ > 0; }
 
    private:
     friend class ReplyPacer;
+
+    // These require the pacer's mutex. start_attempt ends the wait and the reservation, and returns whether
+    // the client precedes the queue.
+    bool start_attempt();
+    void wait_for_tokens(size_t byte_count, bool is_first);
 
     ReplyPacer& pacer_;
     std::function<void()> callback_;
     bool is_waiting_ = false;  // It is queued, or has been woken.
     size_t needed_bytes_ = 0;
+    size_t reserved_bytes_ = 0;
   };
 
   // Callbacks run on the thread of `context`.
@@ -63,7 +73,6 @@ class ReplyPacer : public std::enable_shared_from_this<ReplyPacer> {
   size_t get_quantum_bytes() const;
   void add_tokens(TimePoint now);
   void schedule_wakeup(double missing_bytes);
-
   void wake_clients();
 
   std::atomic<uint64_t> bytes_per_second_{0};

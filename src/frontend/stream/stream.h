@@ -39,6 +39,17 @@ class Stream {
   }
   // True if the socket has not taken all that write_parts has. That counts as a short write.
   virtual bool has_unsent_bytes() const { return false; }
+  // For a caller that has no memory for a short write: true if the socket has space, and the pacer allows
+  // the next write `byte_count` bytes. False counts as a short write. Call cancel_write if none follows.
+  bool prepare_write(size_t byte_count) {
+    if (socket_->is_writable()) return !pacing_.is_active() || pacing_.reserve_bytes(byte_count);
+    cancel_write();
+    return false;
+  }
+  // Gives up the stream's turn at the pacer. No writable callback follows.
+  void cancel_write() {
+    if (pacing_.is_waiting() || pacing_.has_reservation()) pacing_.return_bytes(0);
+  }
   // True if `max_client_bandwidth` has shortened the last write, so the client is not the cause of the wait.
   bool is_paced() const { return pacing_.is_waiting(); }
   // Any thread calls `callback` when a paced stream may write again, until the stream's destructor returns.
