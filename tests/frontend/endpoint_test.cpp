@@ -286,13 +286,28 @@ TEST_F(EndpointTest, StalledClientsAreClosedOnlyWhileAnotherWaitsForMemory) {
   reader.send_bytes(request + "\r\n");
   std::this_thread::sleep_for(milliseconds(1300));
   EXPECT_EQ(large_endpoint_->get_counters().evicted_connections, 0);
-  const TcpClient sender(large_port_);
-  const std::jthread thread([&] { sender.send_bytes(make_long_line(40'000, /*key_step=*/0)); });
+  std::deque<TcpClient> senders;  // One line needs no memory of the others.
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < 2; ++index)
+    threads.emplace_back([&sender = senders.emplace_back(large_port_)] {
+      sender.send_bytes(make_long_line(40'000, /*key_step=*/0));
+    });
   EXPECT_EQ(stalled.front().receive_until_closed(), "");
   std::this_thread::sleep_for(milliseconds(600));
-  sender.shut_down_sending();
+  for (const TcpClient& sender : senders) sender.shut_down_sending();
   const bool is_complete = reader.receive_until("END\r\n").ends_with("END\r\n");
   EXPECT_TRUE(is_complete || Clock::now() - start_time >= std::chrono::seconds(6));
+}
+
+TEST_F(EndpointTest, LineBeyondMaxBufferedFinishesAlthoughItsClientReadsOnlyAfterwards) {
+  constexpr int kKeyCount = 38'000;
+  TestClient(large_harness_).set(fmt::format("{:0199}", 0), std::string(1000, 'v'));
+  config_.max_buffered_bytes = 4 * kMiB;
+  large_endpoint_->update_config(config_);
+  const std::string request = make_long_line(kKeyCount, /*key_step=*/0) + "\r\n";
+  EXPECT_EQ(std::ranges::count(TcpClient(large_port_).send_request(request, "END\r\n"), 'v'),
+            kKeyCount * 1000);
+  EXPECT_EQ(large_endpoint_->get_counters().evicted_connections, 0);
 }
 
 // Stalled uploads keep three quarters of max_buffered full.

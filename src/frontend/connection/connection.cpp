@@ -53,6 +53,7 @@ Connection::Connection(std::unique_ptr<Stream> stream, const ConnectionContext& 
       input_bytes_(context_->tenant.buffers, BufferBudget::kInput),
       reply_bytes_(context_->tenant.buffers, BufferBudget::kReplies),
       next_step_bytes_(context_->tenant.buffers, BufferBudget::kInput, waiter_.get_callback()),
+      line_bytes_(context_->tenant.buffers, BufferBudget::kOversizedLine, waiter_.get_callback()),
       request_timer_(context_->get_counters().request_states) {
   stream_->set_writable_callback(pacing_waiter_.get_callback());
 }
@@ -83,8 +84,7 @@ void Connection::record_events(uint32_t events, TimePoint now) {
         session_.needs_backlog_sample(now))
       session_.record_backlog(input_.get_bytes(), now);
   }
-  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(is_writable_, true))
-    next_step_bytes_.resize(0);  // The rest of a line can wait again.
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(is_writable_, true)) end_line_wait();
   unblock_sender();
   if (!can_execute()) read_ahead_.update(now);
 }
@@ -105,11 +105,18 @@ void Connection::unblock_sender() {
 
 void Connection::read_rest_of_line() {
   has_line_step_ = false;
-  if (!next_step_bytes_.request(BufferBudget::kInput, kMaxReadBytes)) return;
+  if (!has_line_reservation() && !next_step_bytes_.request(BufferBudget::kInput, kMaxReadBytes) &&
+      !line_bytes_.request(BufferBudget::kOversizedLine, 1))
+    return;
   append_input(kMaxReadBytes);
   account_buffers();
-  next_step_bytes_.resize(0);
+  end_line_wait();
   unblock_sender();
+}
+
+void Connection::end_line_wait() {
+  next_step_bytes_.resize(0);
+  if (line_bytes_.is_requested()) line_bytes_.resize(0);
 }
 
 void Connection::prefetch_items(TimePoint now) {
@@ -203,8 +210,10 @@ void Connection::release_resources(size_t free_bytes) {
 void Connection::account_buffers() {
   const size_t unsent_bytes = has_short_write_ ? output_.capacity() : 0;
   reply_bytes_.resize(unsent_bytes);
-  input_bytes_.resize(input_.capacity() + output_.capacity() - unsent_bytes + session_.get_buffered_bytes() +
-                      stream_->get_buffered_bytes());
+  const size_t line_bytes = has_line_reservation() && session_.is_within_long_line() ? input_.capacity() : 0;
+  if (has_line_reservation()) line_bytes_.resize(line_bytes);
+  input_bytes_.resize(input_.capacity() - line_bytes + output_.capacity() - unsent_bytes +
+                      session_.get_buffered_bytes() + stream_->get_buffered_bytes());
 }
 
 void Connection::run_read_ahead_step(TimePoint now) {

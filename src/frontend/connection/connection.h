@@ -96,7 +96,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool is_excluded() const;
 
   // Without remote reads that have a reservation.
-  size_t get_buffered_bytes() const { return input_bytes_.get_byte_count() + reply_bytes_.get_byte_count(); }
+  size_t get_buffered_bytes() const {
+    return input_bytes_.get_byte_count() + reply_bytes_.get_byte_count() + line_bytes_.get_byte_count();
+  }
   // True if only the client can end the connection's wait.
   bool is_waiting_for_client() const {
     return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round() && !stream_->is_paced();
@@ -124,6 +126,10 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   void account_buffers();
   void prefetch_items(TimePoint now);
   void read_rest_of_line();
+  bool has_line_reservation() const {
+    return line_bytes_.get_byte_count() > 0 && !line_bytes_.is_requested();
+  }
+  void end_line_wait();
   size_t process_input(TimePoint now, size_t read_bytes, const Session::Limits& limits);
   size_t choose_read_bytes(size_t max_bytes, const Session::Limits& limits, bool is_first_read) const;
   uint64_t count_transferred_bytes() const;
@@ -159,6 +165,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   BufferBudget::Reservation input_bytes_;
   BufferBudget::Reservation reply_bytes_;
   BufferBudget::Reservation next_step_bytes_;  // For a reply or a read, until these two include it.
+  BufferBudget::Reservation line_bytes_;  // Counts input_ in place of input_bytes_. See read_rest_of_line.
   Session::State state_ = Session::State::kNeedsInput;
   bool is_readable_ = false;
   bool is_writable_ = true;

@@ -202,7 +202,8 @@ void ConnectionGroup::close_inactive_connections() {
   const BufferBudget& budget = context_.tenant.buffers;
   for (auto position = buffering_entries_.begin(); position != buffering_entries_.end();) {
     const bool is_full = budget.has_waiters(BufferBudget::kReplies) ||
-                         context_.tenant.get_buffered_bytes() > budget.get_max_bytes();
+                         context_.tenant.get_buffered_bytes() >
+                             budget.get_max_bytes() + budget.get_used_bytes(BufferBudget::kOversizedLine);
     if (!is_full && !budget.has_waiters(BufferBudget::kInput)) break;
     close_if_inactive(*position++, kStallTimeout, !is_full, context_.get_counters().evicted_connections);
   }

@@ -72,7 +72,7 @@ BufferBudget::Pool BufferBudget::select_remote_pool(uint32_t worker_index, size_
 }
 
 size_t BufferBudget::get_share_bytes(Pool pool) const {
-  constexpr std::array<size_t, kRemoteReads> kQuarters = {2, 3, 1};
+  constexpr std::array<size_t, kRemoteReads> kQuarters = {2, 3, 1, 0};
   return pool < kRemoteReads ? max_bytes_ / 4 * kQuarters[pool] : std::max<size_t>(max_bytes_ / 64, kMiB);
 }
 

@@ -21,6 +21,8 @@ class BufferBudget {
     kInput,    // And whatever else a connection keeps between turns.
     kReplies,  // That a socket has not taken. Only their clients can free these two pools.
     kLargeRemoteReads,
+    // One line at a time, beyond `max_buffered`. Lines that fill kInput could otherwise never be finished.
+    kOversizedLine,
     // One for each worker and each level of turn_queue.h, so that small reads never wait for large ones. They
     // also bound the queue that any other read finds on that worker's link to a lender.
     kRemoteReads,
@@ -66,6 +68,7 @@ class BufferBudget {
   void set_max_bytes(size_t byte_count);
   size_t get_max_bytes() const { return max_bytes_; }
   size_t get_used_bytes() const;
+  size_t get_used_bytes(Pool pool) const { return pools_[pool].held_bytes; }
   // The part of `limit_bytes` that is left beside the input, the replies and `connection_bytes`. The latter
   // count for at most half, so that idle connections never make memory scarce.
   size_t get_free_bytes(size_t limit_bytes, size_t connection_bytes) const;
