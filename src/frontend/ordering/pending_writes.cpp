@@ -28,7 +28,7 @@ void PendingWrites::add_entry(const Batch& batch, const Write& write) {
 void PendingWrites::append_writes(Queue& queue, std::span<const Write> writes,
                                   const Registration& registration) {
   if (writes.empty()) return;
-  std::deque<Batch>& batches = queue.batches;
+  auto& batches = queue.batches;
   if (batches.empty() || batches.back().registration.rank < registration.rank)
     batches.push_back({&queue, registration});
   batches.back().last_request_index = writes.back().request_index;

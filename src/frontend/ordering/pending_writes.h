@@ -16,9 +16,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
+#include <boost/container/deque.hpp>
 #include <compare>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -88,6 +88,11 @@ class PendingWrites {
 
  private:
   struct Queue;
+  // Thousands of connections can have one write each, for which a std::deque takes a block of 512 bytes.
+  template <typename Element>
+  using CompactDeque =
+      boost::container::deque<Element, void,
+                              boost::container::deque_options_t<boost::container::block_bytes<128>>>;
   using Waiters = std::multimap<uint64_t, Client*>;  // By the request index that they wait for.
 
   // Consecutive writes of one connection that have the same rank.
@@ -114,8 +119,8 @@ class PendingWrites {
 
     Client* client = nullptr;
     bool has_peer_closed = false;
-    std::deque<Batch> batches;
-    std::deque<std::pair<uint64_t, uint64_t>> writes;  // Hashes and request indices.
+    CompactDeque<Batch> batches;
+    CompactDeque<std::pair<uint64_t, uint64_t>> writes;  // Hashes and request indices.
     Waiters waiters;
     absl::flat_hash_map<uint64_t, uint64_t> superseded_indices;  // By hash, of its last superseded write.
     std::optional<uint64_t> admitted_hash;                       // Of the write that may be executing.

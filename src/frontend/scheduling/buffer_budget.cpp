@@ -60,7 +60,7 @@ size_t BufferBudget::get_used_bytes() const {
 }
 
 size_t BufferBudget::get_free_bytes(size_t limit_bytes, size_t connection_bytes) const {
-  return subtract_saturating(limit_bytes - std::min(connection_bytes, limit_bytes / 2),
+  return subtract_saturating(limit_bytes - std::min(connection_bytes, limit_bytes / 4 * 3),
                              pools_[kInput].held_bytes + pools_[kReplies].held_bytes);
 }
 

@@ -70,7 +70,7 @@ class BufferBudget {
   size_t get_used_bytes() const;
   size_t get_used_bytes(Pool pool) const { return pools_[pool].held_bytes; }
   // The part of `limit_bytes` that is left beside the input, the replies and `connection_bytes`. The latter
-  // count for at most half, so that idle connections never make memory scarce.
+  // count for at most three quarters, so that idle connections never make memory scarce.
   size_t get_free_bytes(size_t limit_bytes, size_t connection_bytes) const;
   Pool select_remote_pool(uint32_t worker_index, size_t level, size_t byte_count) const;
   bool has_waiters(Pool pool) const { return pools_[pool].has_waiters; }
