@@ -287,7 +287,7 @@ TEST_F(EndpointTest, StalledClientsAreClosedOnlyWhileAnotherWaitsForMemory) {
   std::this_thread::sleep_for(milliseconds(1300));
   EXPECT_EQ(large_endpoint_->get_counters().evicted_connections, 0);
   std::deque<TcpClient> senders;  // One line needs no memory of the others.
-  std::vector<std::jthread> threads;
+  std::deque<std::jthread> threads;
   for (int index = 0; index < 2; ++index)
     threads.emplace_back([&sender = senders.emplace_back(large_port_)] {
       sender.send_bytes(make_long_line(40'000, /*key_step=*/0));
