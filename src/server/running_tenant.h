@@ -51,7 +51,7 @@ class RunningTenant {
 
  private:
   // Returns true if more work is ready.
-  bool run_maintenance_step();
+  bool run_maintenance_step() const;
 
   const TenantResources resources_;
   std::atomic<bool> has_started_{false};  // Set once `managed_` is.

@@ -63,6 +63,18 @@ TEST(JobPlannerTest, GarbageBehindABusyLinkDelaysAnEvictionUntilAWriterMayNotWai
   EXPECT_EQ(plan_next_job(snapshot, refused_kinds).kind, JobKind::kEvictLocal);
 }
 
+TEST(JobPlannerTest, WritersThatMayNotWaitEvictNothingForTheSlotsOfAnIdleLink) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  snapshot.remote.free_slot_count = 500;
+  snapshot.writer_reserve_count = 32;
+  snapshot.log = {.free_slot_count = 14, .client_slot_count = 12};
+  snapshot.local_surplus = -20;
+  snapshot.wait.bypasses_network = true;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kDemote);
+  take_slots(snapshot, 8);
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictLocal);
+}
+
 TEST(JobPlannerTest, WriteBehindEvictsNothingAndLeavesTheRemoteReserve) {
   SpaceSnapshot snapshot = make_full_borrower();
   snapshot.optional_count = 60;

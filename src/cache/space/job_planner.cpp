@@ -240,9 +240,14 @@ class Planner {
     return snapshot_.staged_count + snapshot_.upload_count + snapshot_.jobs.demotion_count;
   }
   bool has_idle_link() const { return count_pipelined_segments() < snapshot_.max_staged_count / 4; }
+  // Most of a borrower's reserve is for its segments in flight, so evictions need not restore that part
+  // first.
   bool uses_idle_link() const {
-    return snapshot_.eviction_run_count >= kEvictionsPerDemotion && snapshot_.can_demote && has_idle_link() &&
-           snapshot_.wait.slot_wait < kMaxCopyWait &&
+    const bool has_slots = !snapshot_.is_writer_waiting && snapshot_.release_count == 0 &&
+                           snapshot_.log.client_slot_count + snapshot_.log.reclaiming_slot_count >
+                               snapshot_.writer_reserve_count / 4;
+    return (has_slots || snapshot_.eviction_run_count >= kEvictionsPerDemotion) && snapshot_.can_demote &&
+           has_idle_link() && snapshot_.wait.slot_wait < kMaxCopyWait &&
            !refused_kinds_[static_cast<size_t>(JobKind::kDemote)] &&
            snapshot_.get_remote_surplus() > snapshot_.output_reserve_count;
   }

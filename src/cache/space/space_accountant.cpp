@@ -73,7 +73,8 @@ SpaceSnapshot SpaceAccountant::take_snapshot(TimePoint now, UnixSeconds unix_now
       optional_pressure *
       std::clamp((snapshot.budget.eviction_share / CleaningBudget::kMinOverflowShare) - 1, 0.0, 1.0);
   const double max_share = snapshot.can_demote ? kMaxStagedShare : kMaxReserveShare;
-  snapshot.writer_reserve_count = get_reserve(snapshot.local_count, max_share, pressure);
+  const uint32_t data_count = subtract_saturating(snapshot.local_count, store_.count_metadata_slots());
+  snapshot.writer_reserve_count = get_reserve(data_count, max_share, pressure);
   snapshot.reserve_count = Log::kSpareSlotCount + snapshot.writer_reserve_count +
                            dictionary_maintainer_.get_slot_count(snapshot.local_count);
   snapshot.capacity_count = snapshot.local_count + (remote.page_count * geometry.slots_per_page) -
@@ -84,7 +85,7 @@ SpaceSnapshot SpaceAccountant::take_snapshot(TimePoint now, UnixSeconds unix_now
       std::min(remote.usable_slot_count / kSlotsPerOutput, kMaxOutputBytes / geometry.segment_bytes), 1U,
       kMaxOutputCount);
   if (!snapshot.can_demote) {
-    snapshot.optional_count = get_reserve(snapshot.local_count, max_share, optional_pressure) -
+    snapshot.optional_count = get_reserve(data_count, max_share, optional_pressure) -
                               snapshot.writer_reserve_count + log.job_slot_count;
     return snapshot;
   }
