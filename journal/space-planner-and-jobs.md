@@ -58,6 +58,8 @@ No thread of the borrower was saturated, and the limit has not been found. 813c4
   local items: seeds 3000070, 3000080 and 3000097 missed 1.35, 1.24 and 1.09 times as often as LRU. With fills under rule 5 they miss 0.99, 1.00 and 1.00 times as often.
 - **All fills can share rule 5.** On a link that remote hits saturate, one stall of 200 ms was followed by no shedding and 4,393 failed gets (simulated). Fills stay exempt there,
   which needs both the pacer's signal and that of a link full of reads: with only the first, one seed of two still failed. With both, none of eight does.
+- **Fills and other writes can share one allowance.** The fills' waits for a CPU used it up, and all writes then evicted beside an idle link. The fault tests' racing fleet
+  hit 25% with 30,000 evictions, against 42% with 8,400 at 29aa4e5. With an allowance for each kind it hits 49% with 100 to 500 (measured, overloaded host).
 - **Write-behind may take open segments.** In a small tenant that opens another, without an end.
 - **A release takes the free leased slots at once,** so the survivors of its segments had no output. Without a free slot, victims now come from the pages that stay.
 - **A compression step that runs out of slots** leaves garbage, whose compaction started the same step again.

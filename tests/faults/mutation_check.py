@@ -153,7 +153,7 @@ MUTATIONS = [
              "if (kind != WriterKind::kLoader) may_wait", "if (kind == WriterKind::kOther) may_wait",
              ["cache_test"]),
     Mutation("limit of the share of time that writers wait", "src/cache/space/slot_wait_queue.cpp",
-             "may_wait &= wait_allowance_ > Duration();", "may_wait &= true;",
+             "may_wait &= lane.allowance > Duration();", "may_wait &= true;",
              ["end_to_end_test"]),
     Mutation("backpressure on loaders", "src/cache/space/slot_wait_queue.cpp",
              "std::min(get_wait(lane), link_wait_) < kMaxWriterWait;", "false;",

@@ -157,17 +157,18 @@ void SlotWaitQueue::advance_clocks(const SpaceSnapshot& snapshot) {
 
   // An exhausted allowance becomes a debt, which is repaid only while the uploads keep up. Each brief wait
   // that it would allow meanwhile would use up the free slots.
-  const Lane& fills = get_lane(WriterKind::kFill);
-  const Lane& others = get_lane(WriterKind::kOther);
   // With leased slots and few segments to upload, the writer waits for the cleaner.
   const bool awaits_transfer =
       is_link_limit(snapshot) || snapshot.get_remote_surplus() <= snapshot.output_reserve_count ||
       2 * (snapshot.staged_count + snapshot.upload_count) >= snapshot.max_staged_count;
-  if ((fills.was_blocked || (others.was_blocked && awaits_transfer)) && awaits_network_ &&
-      wait_allowance_ > Duration()) {
-    wait_allowance_ = wait_allowance_ > counted ? wait_allowance_ - counted : -kSchedulingDelay;
-  } else if (!fills.has_opened_segment && !others.has_opened_segment) {
-    wait_allowance_ = std::min(wait_allowance_ + (elapsed / kWaitShareDivisor), kMaxWriterWait);
+  for (const WriterKind kind : {WriterKind::kFill, WriterKind::kOther}) {
+    Lane& lane = get_lane(kind);
+    if (lane.was_blocked && (awaits_transfer || kind == WriterKind::kFill) && awaits_network_ &&
+        lane.allowance > Duration()) {
+      lane.allowance = lane.allowance > counted ? lane.allowance - counted : -kSchedulingDelay;
+    } else if (!lane.has_opened_segment) {
+      lane.allowance = std::min(lane.allowance + (elapsed / kWaitShareDivisor), kMaxWriterWait);
+    }
   }
 }
 
@@ -210,7 +211,7 @@ bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceSnapshot& snapsho
   const bool is_congested = snapshot.remote.is_link_limited || snapshot.remote.is_link_full;
   bool may_wait = awaits_network_ && !(kind == WriterKind::kFill && is_congested);
   if (kind == WriterKind::kLoader) may_wait &= std::min(get_wait(lane), link_wait_) < kMaxWriterWait;
-  if (kind != WriterKind::kLoader) may_wait &= wait_allowance_ > Duration();
+  if (kind != WriterKind::kLoader) may_wait &= lane.allowance > Duration();
   return !may_wait && (lane.was_blocked || lane.has_opened_segment);
 }
 

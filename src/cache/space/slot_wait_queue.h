@@ -5,8 +5,8 @@
 // 1. While lent pages will return, every write waits for them, until none has arrived for kMaxWriterWait.
 // 2. A write waits for the network only while leased slots are free or compactable, and for at most
 //    kMaxWriterWait. After that long without a slot or a transfer, none waits until a transfer has succeeded.
-// 3. A fill never waits for a congested link. A new session passes for one, so rule 5 applies otherwise, and
-//    also counts its waits for the cleaner.
+// 3. A fill never waits for a congested link. A new session passes for one, so fills have an allowance
+//    as in rule 5 otherwise, which also counts their waits for the cleaner.
 // 4. A loader gets backpressure. It leaves half of the free slots and clean copies to the other writes.
 // 5. Those together wait for at most 1/200 of the time, with a burst of kMaxWriterWait.
 //
@@ -60,8 +60,9 @@ class SlotWaitQueue {
   struct Lane {
     Duration parked_start = kNoWait;  // The earliest start of a wait.
     Duration woken_start = kNoWait;   // Likewise, of a woken write that has priority until turn_end_time_.
-    bool was_blocked = false;         // In the previous step.
-    bool has_opened_segment = false;  // Since enough slots were last free.
+    Duration allowance = kMaxWriterWait;  // Of rule 5.
+    bool was_blocked = false;             // In the previous step.
+    bool has_opened_segment = false;      // Since enough slots were last free.
   };
 
   // These require the mutex.
@@ -90,9 +91,8 @@ class SlotWaitQueue {
   Duration slot_wait_{};            // Since the last client segment.
   Duration transfer_wait_{};        // Since the last transfer that has succeeded.
   Duration link_wait_{};            // The recent wait while the link was the limit. It falls at other times.
-  Duration wait_allowance_ = kMaxWriterWait;  // Of rule 5.
-  Duration page_wait_{};                      // Of rule 1, since page_count_ last rose.
-  bool awaited_page_ = false;                 // In the previous step.
+  Duration page_wait_{};            // Of rule 1, since page_count_ last rose.
+  bool awaited_page_ = false;       // In the previous step.
   TimePoint step_time_;
   TimePoint turn_end_time_;
   uint32_t page_count_ = 0;
