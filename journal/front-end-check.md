@@ -4,10 +4,11 @@ The streams, TLS, access control, prefetches, long lines and superseding sets we
 
 ## Bugs
 
-Each has a test. All but the last were seen to fail before their fix; the last was reproduced by a script.
+Each has a test. The first and the last were reproduced by scripts, and the tests of the others were seen to fail before their fix.
 
 | Trigger | Effect | Fix |
 | --- | --- | --- |
+| A worker closes a socket while another thread's system call refers to it | The socket stayed in the worker's epoll set, whose next event pointed to the freed connection. ASan shows that with a copy of the descriptor. It probably caused one crash in a fault campaign. | The worker removes the socket from the set first, at one system call for each close |
 | A connection closes while its reply waits over 1 s for `max_client_bandwidth` | It counted as a stalled client, and its write overwrote the retry | Its writes stay registered until one send, which a closed client answers with a reset |
 | A set supersedes an abandoned one, and is then refused for memory | The abandoned value was stored afterwards | Only a set that has to wait supersedes nothing |
 | A Unix client passes descriptors, also before its login | The buffer for timestamps took them: 50 messages leaked 200 | No control buffer on Unix sockets |
@@ -16,7 +17,7 @@ Each has a test. All but the last were seen to fail before their fix; the last w
 | A certificate is indented, has another label, or follows a blank line and a byte order mark | It was silently left out of the chain or the authorities | The file is refused |
 | Clients send lines of several MB before they read, together over half of `max_buffered` | No line could be finished, and 4 of 12 clients were closed. 0.3.0 served them. | One line at a time may exceed the budget |
 
-Rejected for the first: never counting the pacer's wait. A half-closed client with minutes of replies would then hold up other clients' writes for as long.
+Rejected for the paced reply: never counting the pacer's wait. A half-closed client with minutes of replies would then hold up other clients' writes for as long.
 
 ## No fault found
 

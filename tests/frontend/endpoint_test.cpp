@@ -1,7 +1,10 @@
 // The frontend on real sockets: admission, reloads, backpressure and isolation.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <deque>
 #include <future>
@@ -22,6 +25,34 @@ std::string make_long_line(int key_count, int key_step = 1) {
   std::string line = "get";
   for (int index = 0; index < key_count; ++index) line += fmt::format(" {:0199}", index * key_step);
   return line;
+}
+
+// Returns a copy of the descriptor that this process has accepted on `port`, or -1.
+int duplicate_accepted_socket(uint16_t port) {
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    sockaddr_in6 address{};  // The port has the same offset in both families.
+    auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+    socklen_t address_bytes = sizeof(address);
+    if (getsockname(descriptor, generic_address, &address_bytes) == 0 && ntohs(address.sin6_port) == port &&
+        getpeername(descriptor, generic_address, &address_bytes) == 0)
+      return dup(descriptor);
+  }
+  return -1;
+}
+
+// The copy stands for another thread's system call. AddressSanitizer reports an event for the freed
+// connection.
+TEST_F(EndpointTest, SocketThatOutlivesItsConnectionCausesNoEvent) {
+  const TcpClient client(port_);
+  ASSERT_EQ(client.send_request("mn\r\n"), "MN\r\n");
+  const int copy = duplicate_accepted_socket(port_);
+  ASSERT_GE(copy, 0);
+  client.send_bytes("quit\r\n");
+  ASSERT_TRUE(wait_until([&] { return endpoint_->get_counters().open_connections == 0; }));
+  client.send_bytes("mn\r\n");
+  EXPECT_TRUE(client.wait_until_acknowledged());
+  EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");
+  close(copy);
 }
 
 TEST_F(EndpointTest, DestructionEndsTheWaitOfAParkedConnection) {

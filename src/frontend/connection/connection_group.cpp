@@ -178,6 +178,9 @@ void ConnectionGroup::record_buffers(Entry& entry) {
 }
 
 void ConnectionGroup::close_connection(Entry& entry) {
+  // close() leaves the socket in the epoll set while another thread refers to it, as an epoll_wait of the
+  // CloseMonitor does. Its next event would then point to the destroyed entry.
+  worker_.unwatch_socket(entry.descriptor);
   runnable_entries_.remove_element(entry);
   open_entries_.erase(entry.descriptor);
   entries_.erase(entry.position);
