@@ -15,11 +15,13 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 
+PrivateKey = ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
+
 
 @dataclass
 class Certificate:
     certificate: x509.Certificate
-    key: ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
+    key: PrivateKey
     path: Path  # The chain, without its root.
     key_path: Path
 
@@ -30,7 +32,7 @@ class Certificate:
 def issue_certificate(directory: Path, name: str, issuer: Certificate | None = None, is_authority: bool = False,
                       valid_days: tuple[float, float] = (-1, 30), rsa_bits: int | None = None) -> Certificate:
     """`valid_days` are the start and the end of its validity, from now. It is for 127.0.0.1 and localhost."""
-    key = rsa.generate_private_key(65537, rsa_bits) if rsa_bits else ec.generate_private_key(ec.SECP256R1())
+    key: PrivateKey = rsa.generate_private_key(65537, rsa_bits) if rsa_bits else ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
     start, end = (datetime.now(timezone.utc) + timedelta(days=days) for days in valid_days)
     host_names = [x509.DNSName("localhost"), x509.IPAddress(ipaddress.ip_address("127.0.0.1"))]
@@ -44,7 +46,7 @@ def issue_certificate(directory: Path, name: str, issuer: Certificate | None = N
     issued = Certificate(certificate, key, directory / f"{name}.pem", directory / f"{name}.key")
     has_intermediate = issuer is not None and issuer.certificate.issuer != issuer.certificate.subject
     issued.path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM)
-                            + (issuer.path.read_bytes() if has_intermediate else b""))
+                            + (issuer.path.read_bytes() if issuer and has_intermediate else b""))
     issued.key_path.write_bytes(key.private_bytes(serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8,
                                                   serialization.NoEncryption()))
     return issued

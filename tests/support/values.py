@@ -2,6 +2,7 @@
 
 import hashlib
 
+from support.fleet import Server
 from support.processes import wait_until
 
 
@@ -9,7 +10,7 @@ def make_incompressible_value(seed: str, byte_count: int) -> bytes:
     return hashlib.shake_128(seed.encode()).digest(byte_count)
 
 
-def compress_stored_values(server, tenant_name: str) -> None:
+def compress_stored_values(server: Server, tenant_name: str) -> None:
     """Fills the tenant until the values that it has now are compressed, and deletes the filler."""
     client = server.connect(tenant_name)
     filler = make_incompressible_value("filler", 1000)
