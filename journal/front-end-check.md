@@ -8,7 +8,7 @@ Each has a test. The first and the last were reproduced by scripts, and the test
 
 | Trigger | Effect | Fix |
 | --- | --- | --- |
-| A worker closes a socket while another thread's system call refers to it | The socket stayed in the worker's epoll set, whose next event pointed to the freed connection. ASan shows that with a copy of the descriptor. It probably caused one crash in a fault campaign. | The worker removes the socket from the set first, at one system call for each close |
+| A worker closes a socket while another thread's system call refers to it | The socket stayed in the worker's epoll set, whose next event pointed to the freed connection. ASan shows that with a copy of the descriptor. It probably caused one crash in a fault campaign, and is older than the new front end. | The worker removes the socket from the set first, at one system call for each close |
 | A connection closes while its reply waits over 1 s for `max_client_bandwidth` | It counted as a stalled client, and its write overwrote the retry | Its writes stay registered until one send, which a closed client answers with a reset |
 | A set supersedes an abandoned one, and is then refused for memory | The abandoned value was stored afterwards | Only a set that has to wait supersedes nothing |
 | A Unix client passes descriptors, also before its login | The buffer for timestamps took them: 50 messages leaked 200 | No control buffer on Unix sockets |
