@@ -32,8 +32,10 @@ The headroom ends after 5 s or two epochs without a new peak of entries, or when
 ## Open
 
 The figures above are from before record directories and the planner. One run after them, on CPUs that a full build also used, kept 313,000 sets/s or more and evicted nothing under
-the recalls. Its longest set took 61 ms, and 122 ms in the period without recalls or a resize, so it neither confirms nor refutes the bound of 20 ms. The index shrank once in it while the entries were still growing;
-the cause is not known.
+the recalls. Its longest set took 61 ms, and 122 ms in the period without recalls or a resize, so it neither confirms nor refutes the bound of 20 ms. The index shrank once in it while the entries were still growing.
+The sizer is not updated during a resize, so it took a resize of over 5 s for a pause of the growth. `IndexSizerTest` shows that defect, which is fixed. That it caused the observed shrink is inferred.
+
+On 32 quiet cores, a borrower of 6 GiB grew from 116 to 126 million items at 400,000 sets/s, with a recall in each of 24 seconds. Its longest set took 7 ms (measured, one run). No large resize fell into that period.
 
 A writer whose shard does fill still waits until the resize reaches it: up to 1.5 s at 100 million entries (extrapolated). That takes a jump of the insertion rate to about a
 million a second in a tenant whose index is tight, or a shard five standard deviations above the mean.

@@ -74,6 +74,28 @@ That may also explain the loss of the large drain. Under a notice of over 5 s a 
 which the command did not count. The large drain was not measured again. In these runs the 66 simultaneous fills had lost 0.1% to 2% beforehand, for a cause that was not traced.
 Under an owner's short notice it still asks further lenders.
 
+## The causes of the storm's losses
+
+Traced with 40 borrowers and 4 to 7 GiB lent, on CPUs at a load of 60 to 130, by logging each trade and eviction. One run each, so the figures show a cause and not its size.
+
+| Cause | Change | Items lost before and after (measured) |
+| --- | --- | --- |
+| A borrower that had bought twice returned the excess to some lenders. The others still had its earlier bid, and recalled live pages as idle for a further buyer, with a notice of 250 ms. | A purchase of idle leased pages is conditional: the lender cancels the notice for what the holder does not return. Fresher bids would only have shortened the window. | The owner fills at 300 MB/s: 128,582 and 0 |
+| A fetch from a draining page arrived while all replacements were suspect and no local slot was free. The cleaner evicted its items. | It abandons that fetch | `drain`: 824 and 0 |
+| In simultaneous fills, the donor was unavailable or its first uploads were late, until a writer had waited up to 200 ms. All traced evictions came within the first 13 leased pages. The likely cause is the queue of handshakes. | None. This is the rule for a silent lender. | 0 to 0.7% |
+
+Three attempts at a deterministic test of the second cause all passed without the change. `EvacuationLosesNothingWhileItsReplacementIsSuspect` therefore checks the outcome only.
+`drain` now counts recalls at every lender whose lease is new or has grown. It still omits evictions by a tenant that had replacements for all pages.
+A tenant that buys idle leased pages on its own server still gives a firm notice.
+
+With both changes:
+
+| Case, one run each | Half / 90% / all back | Lost |
+| --- | --- | --- |
+| 32 quiet cores, 200 borrowers, 36.9 GiB lent and 45 GiB idle. The owner fills at 0.9 GB/s. | 24.0 / 41.4 / 45.8 s, at the pace of the fill | None of 42.7 million, and none by the owner. 0.39% had been lost in the borrowers' own fills, which used 99% of the donor; that run was not traced. |
+| The same with `drain` | No result: the borrowers had not finished their fills at the limit of 150 s. It was that machine's first run. | |
+| 100 borrowers at a load of about 100, 3.6 GiB lent. The owner fills at 300 MB/s. | 11.5 / 16.7 / over 20 s | **4.2%**, nearly all in fenced pages. Not traced. |
+
 ## Tests replaced
 
 `CanceledReleaseTest.RevertedFloorLeaves*` and `test_drain_counts_the_items_lost_at_a_crashed_replacement` were expected to fail, and are now ordinary. The fault simulator makes a third of its drains open-ended,
