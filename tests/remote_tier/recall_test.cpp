@@ -131,6 +131,37 @@ TEST(DirectoryLimitTest, SmallItemsFillAtMostThreeQuartersOfTheLocalPagesWithMet
   EXPECT_EQ(count_hits(client, 120'000, 30'000, 8), 30'000);
 }
 
+// Each transfer ends at once, so no further job starts beside it.
+bool try_finish_maintenance(CacheHarness& harness) {
+  for (int step = 0; step < 20'000; ++step) {
+    const bool has_work = harness.run_maintenance_step();
+    if (!harness.get_network().deliver_transfer() && !has_work) return true;
+  }
+  return false;
+}
+
+// A compaction cannot empty a segment with a damaged record, so its output stays as empty as its first
+// source.
+TEST(DamagedSegmentTest, CompactionEnds) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    CacheHarness harness({.local_pages = 32, .seed = seed});
+    TestClient client(harness);
+    harness.lease_pages(1, 30);
+    store_range(client, 0, 955, 900);
+    harness.lease_pages(2, 30);
+    harness.get_network().set_faults({.corruption_rate = 0.5});
+    harness.get_cache().release_remote_pages(1, 30);
+    ASSERT_TRUE(try_finish_maintenance(harness)) << "seed " << seed;
+    harness.get_network().set_faults({});
+    for (uint32_t index = 0; index < 955; ++index) {
+      if (hash_integer(index, seed) % 4 == 0)
+        client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+    }
+    harness.advance_time(std::chrono::seconds(1));
+    ASSERT_TRUE(try_finish_maintenance(harness)) << "seed " << seed;
+  }
+}
+
 // The garbage makes remote compaction due, which has neither a leased slot nor a local one.
 TEST(LocalReleaseTest, EvictsRemoteSegmentsWhoseDirectoriesFillTheLocalPages) {
   for (const bool releases_remote_pages : {false, true}) {

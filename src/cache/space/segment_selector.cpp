@@ -52,7 +52,7 @@ void SegmentSelector::find_candidates(SpaceSnapshot& snapshot) {
                : 0;
   });
   findings.local_garbage_share = local_shares.empty() ? 0 : local_shares.front();
-  const std::vector remote_shares =
+  std::vector remote_shares =
       update_garbage(remote_garbage_, std::array{Group::kRemote}, [&](const Segment& segment) {
         if (SegmentOrder::get_group(segment) != Group::kRemote) return 0.0;
         const double share = get_garbage_share(segment);
@@ -61,6 +61,12 @@ void SegmentSelector::find_candidates(SpaceSnapshot& snapshot) {
                    ? share
                    : 0;
       });
+  // A RemoteCompactor would fail on these again, and copy the sources before them without an end.
+  for (size_t index = remote_shares.size(); index-- > 1;) {
+    if (!remote_garbage_.segments[index]->maintenance.needs_local_slots) continue;
+    remote_garbage_.segments.erase(remote_garbage_.segments.begin() + static_cast<ptrdiff_t>(index));
+    remote_shares.erase(remote_shares.begin() + static_cast<ptrdiff_t>(index));
+  }
   const auto highest_shares =
       std::span(remote_shares).first(std::min(remote_shares.size(), Findings::kMaxRemoteCount));
   findings.remote_garbage_shares.assign(highest_shares.begin(), highest_shares.end());
