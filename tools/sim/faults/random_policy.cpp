@@ -27,6 +27,7 @@ class RandomPolicy : public InactivePolicy {
     const std::vector<LentLease> leases = view.get_lent_leases();
     while (!leases.empty() && random_.draw_boolean(0.4)) {
       answer.preemptions.push_back({random_.draw_element(leases).id, draw_page_count(), draw_notice()});
+      answer.preemptions.back().is_conditional = answer.preemptions.back().page_count % 3 == 0;
     }
     while (random_.draw_boolean(0.6)) {
       answer.donations.push_back({draw_tenant(view), draw_page_count()});
