@@ -36,6 +36,7 @@ the recalls. Its longest set took 61 ms, and 122 ms in the period without recall
 The sizer is not updated during a resize, so it took a resize of over 5 s for a pause of the growth. `IndexSizerTest` shows that defect, which is fixed. That it caused the observed shrink is inferred.
 
 On 32 quiet cores, a borrower of 6 GiB grew from 116 to 126 million items at 400,000 sets/s, with a recall in each of 24 seconds. Its longest set took 7 ms (measured, one run). No large resize fell into that period.
+On 10 shared CPUs, one grew from 80 to 101 million at 750,000 sets/s under the same recalls, and resized its index by about 245 MiB. The longest single set took 12 ms, and the longest batch of 256 took 28 ms (measured, one run).
 
 A writer whose shard does fill still waits until the resize reaches it: up to 1.5 s at 100 million entries (extrapolated). That takes a jump of the insertion rate to about a
 million a second in a tenant whose index is tight, or a shard five standard deviations above the mean.

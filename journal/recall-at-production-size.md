@@ -94,6 +94,7 @@ With both changes:
 | --- | --- | --- |
 | 32 quiet cores, 200 borrowers, 36.9 GiB lent and 45 GiB idle. The owner fills at 0.9 GB/s. | 24.0 / 41.4 / 45.8 s, at the pace of the fill | None of 42.7 million, and none by the owner. 0.39% had been lost in the borrowers' own fills, which used 99% of the donor; that run was not traced. |
 | The same with `drain` | No result: the borrowers had not finished their fills at the limit of 150 s. It was that machine's first run. | |
+| 200 borrowers on 10 shared CPUs, 15 GiB lent, `drain` | No result: the command saw only 9.5 of 18.6 GiB idle, and refused. Half of the gets were already missing, at read timeouts and failed connections to the donor. | |
 | 100 borrowers at a load of about 100, 3.6 GiB lent. The owner fills at 300 MB/s. | 11.5 / 16.7 / over 20 s | **4.2%**, nearly all in fenced pages. Not traced. |
 
 ## Tests replaced
