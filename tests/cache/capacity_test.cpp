@@ -291,6 +291,23 @@ TEST(CapacityTest, FindsGarbageAfterManySegmentIdsHaveBeenUsed) {
   EXPECT_EQ(count_hits(client, 0, 1920, 900), 1920);
 }
 
+// The idle compaction ends with a search that finds no garbage, and no inspection follows.
+TEST(CapacityTest, FindsGarbageThatHasAppearedSinceTheLastSearch) {
+  constexpr uint32_t kItemCount = 15'000;
+  CacheHarness harness({.local_pages = 1024});
+  TestClient client(harness);
+  const auto delete_item = [&](uint32_t index) {
+    client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+  };
+  store_range(client, 0, kItemCount, 900);
+  for (uint32_t index = 0; index < 100; ++index) delete_item(index);
+  harness.advance_time(std::chrono::seconds(1));
+  harness.finish_maintenance();
+  for (uint32_t index = 0; index < kItemCount; index += 3) delete_item(index);
+  store_range(client, kItemCount, kItemCount / 3, 900);
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
 constexpr uint32_t kOverwriteValueBytes = 3480;  // 18 of them fill a segment of 64 KiB.
 
 // Stores random keys below `key_count`. Maintenance runs only while the writer is blocked.

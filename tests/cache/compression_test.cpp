@@ -77,6 +77,20 @@ TEST(CompressionTest, AFastWriterWaitsForNoCompressionAndItsRowsAreCompressedLat
   EXPECT_EQ(count_row_hits(client, 1, 0, 20'000), idle_usage.item_count);
 }
 
+TEST(CompressionTest, AReleaseCompressesPlainRowsInsteadOfEvictingThem) {
+  for (const uint32_t page_count : {64, 256}) {
+    const uint64_t row_count = uint64_t{page_count} * 90;
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = page_count, .compresses_values = true});
+    TestClient client(harness);
+    store_rows(client, 1, 0, row_count);
+    ASSERT_EQ(get_inspected_usage(harness).compression_saved_bytes, 0);
+    harness.release_local_pages(page_count * 2 / 3);
+    harness.finish_maintenance();
+    EXPECT_EQ(harness.get_released_local_count(), page_count * 2 / 3);
+    EXPECT_EQ(count_row_hits(client, 1, 0, row_count), row_count);
+  }
+}
+
 // Overwrites of every tenth old row make the cleaner copy nine old rows for each new one.
 TEST(CompressionTest, TheDictionaryFollowsANewFormatWhileTheCleanerCopiesOldRows) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 64, .compresses_values = true});

@@ -16,6 +16,8 @@ class DictionaryMaintainer {
   explicit DictionaryMaintainer(ItemStore& store);
 
   MaintenanceStatus run_step(const MaintenanceConditions& conditions);
+  // From the start of the sampling until the result has been applied.
+  bool is_training() const { return !sources_.empty() || manager_.is_training(); }
 
   // Dictionaries are on the heap, so the tenant leaves as many of its `local_count` slots unused.
   // Thread-safe.

@@ -182,7 +182,10 @@ bool ItemCompressor::write_chain(const Source& source, std::string_view key, std
 }
 
 bool ItemCompressor::open_segment(const Placement& placement, uint32_t min_bytes) {
-  return store_.get_log().open_segment(placement, min_bytes, Log::kSpareSlotCount + conditions_.margin_count);
+  const uint32_t retained_count = conditions_.can_take_spare_slot
+                                      ? Log::kSpareSlotCount - 1
+                                      : Log::kSpareSlotCount + conditions_.margin_count;
+  return store_.get_log().open_segment(placement, min_bytes, retained_count);
 }
 
 IndexSlot* ItemCompressor::find_source(const Source& source, Item& item) const {

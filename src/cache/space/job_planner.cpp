@@ -157,6 +157,11 @@ class Planner {
         snapshot_.wait.slot_wait < kMaxIndexShrinkWait) {
       return {};
     }
+    if (can_await_compression()) {
+      if (findings_.can_compress && can_start(JobKind::kCompress))
+        return {.kind = JobKind::kCompress, .is_required = true};
+      if (findings_.is_training && snapshot_.release_count > 0 && !is_urgent) return {};
+    }
     return plan_if(true, snapshot_.wait.awaits_lent_pages ? JobKind::kAwaitLentPages : kind);
   }
 
@@ -255,6 +260,14 @@ class Planner {
   bool should_compress() const {
     return findings_.can_compress && can_start(JobKind::kCompress) && !snapshot_.wait.bypasses_network &&
            snapshot_.log.client_slot_count + snapshot_.clean_count > snapshot_.optional_count / 4;
+  }
+  // Plain values may fit once they are compressed, unless new keys force evictions anyway. A writer waits for
+  // that only if a release has taken its slots.
+  bool can_await_compression() const {
+    const bool has_time =
+        snapshot_.release_count > 0 ? snapshot_.wait.slot_wait < kMaxCopyWait : !snapshot_.is_writer_waiting;
+    return has_time && !snapshot_.wait.has_waiting_owner &&
+           snapshot_.budget.eviction_share < CleaningBudget::kMinOverflowShare;
   }
   bool has_local_garbage(double min_share) const {
     return findings_.local_garbage_share >= std::max(kMinLocalGarbageShare, min_share);

@@ -37,7 +37,8 @@ struct JobPlan {
   // Of kCompactRemote. Its sources are the first of Findings::remote_garbage_shares.
   uint32_t source_count = 0;
   uint32_t output_count = 0;
-  bool is_required = false;  // Of kDemote: it restores the reserve, and is no write-behind.
+  // Of kDemote: it restores the reserve, and is no write-behind. Of kCompress: it stands in for an eviction.
+  bool is_required = false;
 };
 
 // A segment with this share of garbage is compacted even if no space is needed, so that the memory shows as

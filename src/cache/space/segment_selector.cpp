@@ -77,6 +77,16 @@ void SegmentSelector::find_candidates(SpaceSnapshot& snapshot) {
       victim != nullptr && SegmentOrder::choose_earlier(victim, find_local_victim({})) == victim;
 }
 
+bool SegmentSelector::discard_outdated_candidates() {
+  const auto is_outdated = [](const GarbageList& list) { return !list.is_current && !list.has_eviction; };
+  if (is_outdated(local_garbage_) || is_outdated(remote_garbage_)) {
+    discard_candidates();
+    return true;
+  }
+  local_garbage_.has_eviction = remote_garbage_.has_eviction = true;
+  return false;
+}
+
 std::vector<double> SegmentSelector::update_garbage(
     GarbageList& list, std::span<const Group> groups,
     absl::FunctionRef<double(const Segment&)> get_share) const {
@@ -93,6 +103,8 @@ std::vector<double> SegmentSelector::update_garbage(
   if (list.cleaning_count >= max_cleaning_count || (ranks.empty() && !list.segments.empty())) {
     for (const Group group : groups) rank_segments(order_.get_segments(group));
     list.cleaning_count = 0;
+    list.is_current = true;
+    list.has_eviction = false;
   }
   const auto end = ranks.begin() + static_cast<ptrdiff_t>(std::min(
                                        ranks.size(), Findings::kMaxRemoteCount + max_cleaning_count));

@@ -25,7 +25,12 @@ class SegmentSelector {
   void find_candidates(SpaceSnapshot& snapshot);
   // Makes the next such call visit all segments.
   void discard_candidates() { local_garbage_.cleaning_count = remote_garbage_.cleaning_count = kStale; }
-  // As of that call, with the most garbage first.
+  // Call it before each choice of a job, which can take several calls of find_candidates.
+  void start_planning() { local_garbage_.is_current = remote_garbage_.is_current = false; }
+  // Before an eviction. Discards the candidates and returns true, unless they were searched for this choice
+  // or for an earlier eviction. Garbage can have appeared since any other search.
+  bool discard_outdated_candidates();
+  // As of find_candidates, with the most garbage first.
   std::span<Segment* const> get_local_garbage() const { return local_garbage_.segments; }
   std::span<Segment* const> get_remote_garbage() const { return remote_garbage_.segments; }
 
@@ -62,6 +67,8 @@ class SegmentSelector {
   struct GarbageList {
     std::vector<Segment*> segments;
     size_t cleaning_count = kStale;  // Since the search.
+    bool is_current = false;         // The search has followed start_planning.
+    bool has_eviction = false;       // One has started while `is_current`.
   };
 
   // Returns the shares of the segments that stay in `list`. `get_share` is 0 for one that is not eligible.

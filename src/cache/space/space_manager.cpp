@@ -76,6 +76,7 @@ SpaceSnapshot SpaceManager::take_snapshot() const {
   snapshot.wait = wait_decision_;
   inspector_.describe_findings(snapshot.findings);
   snapshot.findings.can_compress = can_compress_;
+  snapshot.findings.is_training = dictionary_maintainer_.is_training();
   JobTotals& totals = snapshot.jobs;
   for (const ActiveJob& job : jobs_) {
     totals.copying_count += job.kind >= JobKind::kKeepReadItems && job.has_transfers ? 1 : 0;
@@ -98,7 +99,7 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   drop_released_copies(snapshot);
   const RemoteStatus& remote = snapshot.remote;
   const MaintenanceConditions conditions = make_conditions(snapshot);
-  can_compress_ = plan_compression(snapshot);
+  snapshot.findings.can_compress = can_compress_ = plan_compression(snapshot);
   ThreadState& state = store_.get_maintenance_state();
   MaintenanceStatus status =
       std::max({inspector_.run_step(snapshot), index_maintainer_.run_step(conditions, state),
@@ -113,6 +114,7 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   status = std::max(status, wait_queue_.wake_writers(snapshot));
   // An owner that is out of space would evict items within its size, so those of this tenant go first.
   if (const std::optional<Duration> wait = releaser_.update_owner_wait(snapshot)) {
+    wait_decision_.has_waiting_owner = true;
     wait_decision_.bypasses_network |=
         !snapshot.can_demote || remote.is_link_limited || *wait >= kMaxOwnerWait;
     if (!wait_decision_.bypasses_network) status = std::max(status, MaintenanceStatus::kPolling);
@@ -133,7 +135,8 @@ bool SpaceManager::plan_compression(const SpaceSnapshot& snapshot) {
   const bool has_changed = snapshot.log.free_slot_count > compression_refusal_.free_slot_count ||
                            snapshot.log.client_segment_count != compression_refusal_.client_segment_count ||
                            unix_now_ != compression_refusal_.time;
-  return compression_maintainer_.plan_work(conditions) && has_changed && !wait_queue_.has_parked_writer();
+  return compression_maintainer_.plan_work(conditions) && has_changed &&
+         (snapshot.release_count > 0 || !wait_queue_.has_parked_writer());
 }
 
 void SpaceManager::apply_changes() {
@@ -248,6 +251,7 @@ void SpaceManager::update_thread_demand(const SpaceSnapshot& snapshot, bool has_
 }
 
 MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& lock) {
+  selector_.start_planning();
   for (JobKinds refused_kinds; !free_thread_indexes_.empty();) {
     SpaceSnapshot snapshot = take_snapshot();
     if (needs_space(snapshot) || inspector_.has_idle_garbage()) selector_.find_candidates(snapshot);
@@ -305,10 +309,12 @@ bool SpaceManager::try_start_job(const SpaceSnapshot& snapshot, const JobPlan& p
         add_job({plan.kind, std::make_unique<ExpiryScanner>(*segment)});
       }
       return true;
-    case JobKind::kCompress:
-      add_job(
-          {plan.kind, std::make_unique<CompressionJob>(compression_maintainer_, make_conditions(snapshot))});
+    case JobKind::kCompress: {
+      MaintenanceConditions conditions = make_conditions(snapshot);
+      conditions.can_take_spare_slot = plan.is_required;
+      add_job({plan.kind, std::make_unique<CompressionJob>(compression_maintainer_, conditions)});
       return true;
+    }
     case JobKind::kCompactLocal:
       return try_start_cleaner(plan.kind, selector_.get_local_garbage().front());
     case JobKind::kDemote:
@@ -354,6 +360,7 @@ bool SpaceManager::try_start_cleaner(JobKind kind, Segment* segment, const Clean
 bool SpaceManager::try_start_eviction(const SpaceSnapshot& snapshot, JobKind kind) {
   if (snapshot.findings.has_flushed_segments && inspector_.run_step(snapshot) == MaintenanceStatus::kWorking)
     return true;
+  if (selector_.discard_outdated_candidates()) return true;
   if (unindexed_chains_.discard_excess(snapshot)) {
     selector_.discard_candidates();
     return true;

@@ -23,6 +23,7 @@ inline constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
 // See SlotWaitQueue.
 struct WaitDecision {
   bool bypasses_network = false;   // The next local slot is freed without a transfer, by eviction if need be.
+  bool has_waiting_owner = false;  // Another tenant waits for the pages that are being released.
   bool awaits_lent_pages = false;  // Rule 1 forbids an eviction.
   uint32_t margin_count =
       0;                    // The free slots that maintenance leaves to the writers, while uploads free more.
@@ -76,6 +77,7 @@ struct Findings {
   bool has_flushed_segments = false;
   bool is_inspecting = false;  // The inspection may yet find either.
   bool can_compress = false;
+  bool is_training = false;  // A new dictionary may let further values be compressed.
 };
 
 struct SpaceSnapshot {
