@@ -37,6 +37,9 @@ inline bool CommandExecutor::try_apply_without_write(const Operation& operation,
   if (decision.action == Decision::Action::kWrite) return false;
   // A value that this operation has reported as absent must not return later.
   const bool is_unavailable = lookup.state == Lookup::State::kUnavailable;
+  if (is_unavailable && decision.action == Decision::Action::kRemove &&
+      writer_.try_mark_stale(operation, lookup))
+    decision.action = Decision::Action::kKeep;
   if (decision.action == Decision::Action::kRemove || (!lookup.is_found() && !is_unavailable))
     writer_.remove_entry(operation, lookup, Cause::kDeleted);
   return true;

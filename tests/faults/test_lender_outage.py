@@ -74,7 +74,10 @@ def test_commands_during_a_long_pause(tenant):
 
     wait_for_items(client, kept)
     assert all(int(reply.removeprefix(b"HD t")) > 99_000 for reply in send_requests(client, b"mg %s t\r\n", kept))
-    assert {client.get_value(key) for key in invalidated} == {None}
+    stale = invalidated[3::5]
+    wait_for_items(client, stale)
+    assert all(b"X" in reply.split() for reply in send_requests(client, b"mg %s\r\n", stale))
+    assert {client.get_value(key) for key in invalidated if key not in stale} == {None}
     assert {client.get_value(key) for key in stored} == {b"new"}
 
 

@@ -24,6 +24,11 @@ class LenderOutageTest : public testing::Test {
     lender_.set_silent(true);
   }
   void end_outage() { lender_.set_suspect(false); }
+  void delete_filler(size_t retained_interval) {
+    for (size_t index = 1; index < kFillerCount; ++index) {
+      if (index % retained_interval != 0) client_.send_request(fmt::format("delete filler:{}\r\n", index));
+    }
+  }
   // Moves all items to another lender.
   void evacuate_lender() {
     harness_.lease_pages(2, harness_.get_usage().remote_pages);
@@ -64,8 +69,7 @@ class InvalidationTest : public LenderOutageTest,
                          public testing::WithParamInterface<std::pair<std::string, std::string>> {};
 
 INSTANTIATE_TEST_SUITE_P(, InvalidationTest,
-                         testing::Values(std::pair("md k I\r\n", "HD\r\n"),
-                                         std::pair("append k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
+                         testing::Values(std::pair("append k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
                                          std::pair("prepend k 0 0 1\r\nx\r\n", "NOT_STORED\r\n"),
                                          std::pair("incr k 1\r\n", "NOT_FOUND\r\n"),
                                          std::pair("decr k 1\r\n", "NOT_FOUND\r\n"),
@@ -75,6 +79,39 @@ TEST_P(InvalidationTest, OldValueDoesNotReturn) {
   EXPECT_EQ(client_.send_request(GetParam().first), GetParam().second);
   end_outage();
   EXPECT_EQ(client_.send_request("mg k v\r\n"), "EN\r\n");
+}
+
+TEST_F(LenderOutageTest, MetaInvalidationsApplyAfterTheOutage) {
+  EXPECT_EQ(client_.send_request("md k I\r\nmd short I T100 E9\r\nmg short T100\r\n"), "HD\r\nHD\r\nEN\r\n");
+  end_outage();
+  harness_.advance_time(seconds(20));
+  evacuate_lender();
+  EXPECT_EQ(client_.send_request("cas k 0 0 1 5\r\nx\r\nmg k v f t\r\nmg short c t\r\nmg short\r\n"),
+            "EXISTS\r\nVA 1 f7 t-1 X W\r\n1\r\nHD c9 t80 X W\r\nHD Z X\r\n");
+}
+
+// Without a leased slot, the release brings the record home.
+TEST_F(LenderOutageTest, AStaleMarkFollowsItsRecordHome) {
+  EXPECT_EQ(client_.send_request("md k I E9\r\n"), "HD\r\n");
+  end_outage();
+  delete_filler(/*retained_interval=*/SIZE_MAX);
+  harness_.get_cache().release_remote_pages(1, UINT32_MAX);
+  harness_.finish_maintenance();
+  ASSERT_EQ(harness_.get_usage().remote_pages, 0);
+  EXPECT_EQ(client_.send_request("mg k v c\r\n"), "VA 1 c9 X W\r\n1\r\n");
+}
+
+// The deletes leave garbage around the record, so its segment is compacted into another leased slot.
+TEST_F(LenderOutageTest, AStaleMarkFollowsARemoteCompaction) {
+  EXPECT_EQ(client_.send_request("md k I E9\r\n"), "HD\r\n");
+  end_outage();
+  client_.send_request("delete large\r\n");
+  delete_filler(/*retained_interval=*/4);
+  const uint64_t demoted_bytes = harness_.get_counter(Counter::kDemotedBytes);
+  harness_.advance_time(seconds(1));
+  harness_.finish_maintenance();
+  ASSERT_GT(harness_.get_counter(Counter::kDemotedBytes), demoted_bytes);
+  EXPECT_EQ(client_.send_request("mg k v c\r\n"), "VA 1 c9 X W\r\n1\r\n");
 }
 
 TEST_F(LenderOutageTest, VivifyingGetElectsOneClient) {

@@ -210,9 +210,11 @@ void RemoteCompactor::commit_record(const JobContext& context, Segment& source, 
     if (!store.get_log().is_live(source)) return;
     Segment& output = store.get_log().get_segment(result_.outputs[piece.output_index].id);
     RecordDirectories& directories = store.get_log().get_directories();
-    if (const UnixSeconds expiry = directories.find_record(source, survivor.record.offset).value().expiry;
-        expiry != survivor.record.expiry) {
-      directories.set_expiry(output, piece.offset, expiry);
+    const DirectoryRecord current = directories.find_record(source, survivor.record.offset).value();
+    if (current.stale_cas != 0) {
+      directories.mark_stale(output, piece.offset, current.expiry, current.stale_cas);
+    } else if (current.expiry != survivor.record.expiry) {
+      directories.set_expiry(output, piece.offset, current.expiry);
     }
     if (piece.compression.is_compressed()) store.get_log().add_compressed_value(output, piece.compression);
     account_move(context, source, {&piece, 1});

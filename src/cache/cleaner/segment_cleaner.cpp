@@ -117,7 +117,7 @@ bool SegmentCleaner::clean_record(const JobContext& context, ItemReviewer& revie
   Record record = pending.record;
   if (is_remote_) {
     const RecordDirectories& directories = store.get_log().get_directories();
-    record = record.replace_expiry(directories.find_record(segment_, pending.offset).value().expiry, buffer_);
+    record = directories.find_record(segment_, pending.offset).value().update_record(record, buffer_);
   }
   const uint32_t source_bytes = pending.record.get_size();
   const UnixSeconds expiry = record.get_expiry();

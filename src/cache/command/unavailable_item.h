@@ -26,7 +26,7 @@ inline void decide_without_item(const Operation& operation, UnixSeconds now, Dec
     if (!is_concatenation(operation))
       decision.counter =
           operation.opcode == Opcode::kDelete ? Counter::kDeleteMisses : Counter::kCasMismatches;
-  } else if (operation.opcode == Opcode::kDelete) {  // A stale value need not be kept.
+  } else if (operation.opcode == Opcode::kDelete) {  // `md I`, if the directory cannot take its mark.
     decision.result = {.status = Status::kOk};
     decision.action = Decision::Action::kRemove;
   } else {

@@ -128,17 +128,6 @@ class Record {
     item.is_compressed = is_compressed();
   }
 
-  // Returns this record, or its copy with `expiry` in `buffer`, which can be 4 bytes longer.
-  Record replace_expiry(UnixSeconds expiry, std::string& buffer) const {
-    if (expiry == get_expiry()) return *this;
-    Item item;
-    decode_item(item);
-    item.expiry = expiry;
-    buffer.resize(get_encoded_size(item, item.value.size()));
-    encode_item(buffer.data(), item, {});
-    return Record(buffer.data());
-  }
-
   // Changes the expiry while other threads read the record, each of which gets the old or the new one.
   // Returns false if the record would change its size, or the processor could split the store. That store
   // races with plain loads, since no atomic type is unaligned.

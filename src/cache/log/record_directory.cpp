@@ -19,6 +19,9 @@ namespace {
 constexpr uint32_t kSlackDivisor = 16;
 // What one call of take_surplus_slot may move.
 constexpr uint32_t kMaxMovedSlots = 2;
+// The limit of stale marks. Each takes about 24 bytes of the heap, so they add about 1% to the directories.
+constexpr uint64_t kMinStaleCount = 4096;
+constexpr uint64_t kRecordsPerStaleMark = 128;
 
 // With a key of one byte and a tag. So a directory takes at most 60% of a slot.
 constexpr uint32_t kMinStoredBytes = kRecordKeyOffset + 1 + kSealTagBytes;
@@ -74,6 +77,7 @@ class Directory {
     const size_t index = std::to_address(found) - entries_.data();
     return entries_[index].offset == offset ? std::optional(index) : std::nullopt;
   }
+  Entry& find_entry(uint32_t offset) const { return entries_[find_index(offset).value()]; }
 
  private:
   std::span<Entry> entries_;
@@ -88,11 +92,28 @@ KeyDigest KeyDigest::make_for_key(std::string_view key, uint64_t hash, uint64_t 
   return {hash, static_cast<uint32_t>(1 + (other_hash % ((1U << kExtensionBits) - 1)))};
 }
 
+Record DirectoryRecord::update_record(Record record, std::string& buffer) const {
+  if (expiry == record.get_expiry() && stale_cas == 0) return record;
+  Item item;
+  record.decode_item(item);
+  update_item(item);
+  buffer.resize(Record::get_encoded_size(item, item.value.size()));
+  Record::encode_item(buffer.data(), item, {});
+  return Record(buffer.data());
+}
+
 std::optional<DirectoryRecord> RecordDirectories::find_record(const Segment& segment, uint32_t offset) const {
   const std::scoped_lock lock(segment.mutex);
   const Directory directory(get_address(segment.directory), segment);
   const std::optional<size_t> index = directory.find_index(offset);
-  return index ? std::optional(directory.get_record(*index)) : std::nullopt;
+  if (!index) return std::nullopt;
+  DirectoryRecord record = directory.get_record(*index);
+  if (segment.has_marked_record && stale_count_ > 0) {
+    const std::scoped_lock mark_lock(mark_mutex_);
+    if (const auto mark = stale_tokens_.find({segment.id, offset}); mark != stale_tokens_.end())
+      record.stale_cas = mark->second;
+  }
+  return record;
 }
 
 void RecordDirectories::prefetch_record(const Segment& segment, uint32_t offset) const {
@@ -117,9 +138,22 @@ std::vector<DirectoryRecord> RecordDirectories::list_records(const Segment& segm
 
 void RecordDirectories::set_expiry(Segment& segment, uint32_t offset, UnixSeconds expiry) const {
   const std::scoped_lock lock(segment.mutex);
-  const Directory directory(get_address(segment.directory), segment);
-  directory.get_entries()[directory.find_index(offset).value()].expiry = expiry;
+  Directory(get_address(segment.directory), segment).find_entry(offset).expiry = expiry;
   if (expiry != 0) segment.schedule_expiry_scan(expiry);
+}
+
+void RecordDirectories::mark_stale(Segment& segment, uint32_t offset, UnixSeconds expiry, uint64_t cas) {
+  const std::scoped_lock lock(segment.mutex);
+  Directory(get_address(segment.directory), segment).find_entry(offset).expiry = expiry;
+  if (expiry != 0) segment.schedule_expiry_scan(expiry);
+  segment.has_marked_record = true;
+  const std::scoped_lock mark_lock(mark_mutex_);
+  stale_tokens_[{segment.id, offset}] = cas;
+  stale_count_ = stale_tokens_.size();
+}
+
+bool RecordDirectories::can_mark_stale() const {
+  return stale_count_ < kMinStaleCount + (byte_count_ / (kBytesPerRecord * kRecordsPerStaleMark));
 }
 
 uint32_t RecordDirectories::mark_dead(const Segment& segment, uint32_t offset) const {
@@ -184,6 +218,10 @@ void RecordDirectories::free_directory(Segment& segment) {
   slots_.at(location.slot).segments.erase(location.offset);
   add_used_bytes(location.slot, -int64_t{count_directory_bytes(location.max_record_count)});
   --directory_count_;
+  const std::scoped_lock mark_lock(mark_mutex_);
+  stale_tokens_.erase(stale_tokens_.lower_bound({segment.id, 0}),
+                      stale_tokens_.lower_bound({segment.id + 1, 0}));
+  stale_count_ = stale_tokens_.size();
 }
 
 std::optional<SlotIndex> RecordDirectories::take_surplus_slot() {

@@ -20,6 +20,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -45,6 +46,16 @@ struct KeyDigest {
 };
 
 struct DirectoryRecord {
+  // Gives the item that has been decoded from this record the changes that its bytes lack.
+  void update_item(Item& item) const {
+    item.expiry = expiry;
+    if (stale_cas == 0) return;
+    item.cas = stale_cas;
+    item.is_stale = true;
+    item.has_recache_winner = false;
+  }
+  // Returns `record`, or its updated copy in `buffer`, which can be 7 bytes longer.
+  Record update_record(Record record, std::string& buffer) const;
   bool is_chunk() const { return digest.extension == 0; }
   // These two require a chunk.
   ChainId get_chain() const { return static_cast<ChainId>(digest.hash); }
@@ -55,6 +66,7 @@ struct DirectoryRecord {
   uint32_t stored_bytes = 0;  // With the tag.
   // 0 is never. It overrides the expiry in the record's bytes. A chunk has that of its chain instead.
   UnixSeconds expiry = 0;
+  uint64_t stale_cas = 0;  // Of mark_stale, or 0. Only find_record sets it.
 };
 
 class RecordDirectories {
@@ -80,6 +92,11 @@ class RecordDirectories {
   // Requires the lock of the key's shard, and a kRemote segment: a local copy is read without its directory.
   // Schedules the segment's expiry scan.
   void set_expiry(Segment& segment, uint32_t offset, UnixSeconds expiry) const;
+  // As set_expiry, and makes the item stale with the token `cas`, which is not 0. The mark is on the heap
+  // until the directory is freed.
+  void mark_stale(Segment& segment, uint32_t offset, UnixSeconds expiry, uint64_t cas);
+  // False if a further mark would exceed their limit. Moving one to another segment is always allowed.
+  bool can_mark_stale() const;
   // For a record that no entry or chain will refer to again. Returns its stored_bytes, or 0 if find_record
   // would fail.
   uint32_t mark_dead(const Segment& segment, uint32_t offset) const;
@@ -131,6 +148,11 @@ class RecordDirectories {
   std::atomic<uint32_t> directory_count_{0};
   std::atomic<uint64_t> byte_count_{0};
   std::atomic<bool> has_spare_space_{false};
+  std::atomic<size_t> stale_count_{0};  // The size of stale_tokens_.
+
+  // The marks of mark_stale, by segment and offset. Only a segment with has_marked_record has any.
+  mutable std::mutex mark_mutex_;  // Taken last.
+  absl::btree_map<std::pair<SegmentId, uint32_t>, uint64_t> stale_tokens_;
 
   std::mutex mutex_;  // Taken after the Log's, and before a segment's.
   absl::btree_map<SlotIndex, Slot> slots_;

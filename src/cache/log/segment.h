@@ -110,7 +110,7 @@ struct alignas(kCacheLineBytes) Segment {
   // Increases before the slot of a copy is reused. A read that failed under an earlier version is repeated.
   std::atomic<uint32_t> copy_version{0};
 
-  // Guards the next three fields and the directory's bytes. No other lock is taken under it.
+  // Guards the next three fields and the directory's bytes. Only the stale marks' lock is taken under it.
   alignas(kCacheLineBytes) mutable std::mutex mutex;
   bool is_moving = false;  // To another local slot, so no expiry may change in place.
   DirectoryLocation directory;
@@ -123,7 +123,7 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<DictionaryMask> dictionary_mask{0};  // Of the values that have been stored in it.
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
   std::atomic<bool> has_chunk{false};
-  std::atomic<bool> has_marked_record{false};      // Set with the directory. See Record::has_mark.
+  std::atomic<bool> has_marked_record{false};      // By Record::has_mark, or by a stale mark.
   std::atomic<bool> has_unreadable_record{false};  // A read has found one damaged or fenced.
   std::atomic<uint64_t> seal_grace_period{0};      // 0 while the segment is open.
 

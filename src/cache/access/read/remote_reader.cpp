@@ -134,7 +134,7 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
       // Another key with the same digest counts as this one to a write, and so must be a miss to a read.
       if (record.get_key() != operation.key) lookup.state = Lookup::State::kUnreadable;
       record.decode_item(item);
-      item.expiry = listed.expiry;
+      listed.update_item(item);
       lookup.is_remote = true;
       return;
     }

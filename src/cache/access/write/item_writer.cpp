@@ -215,12 +215,26 @@ WriteStatus ItemWriter::finish_lost_partial_value(Write& write) {
   return WriteStatus::kDone;
 }
 
+uint64_t ItemWriter::take_cas_token(uint64_t hash) {
+  return store_.get_index().get_lock(hash).take_cas_token(
+      store_.get_access_times().make_cas_token(context_.worker_index, context_.now));
+}
+
 void ItemWriter::assign_cas_token(const Write& write) {
-  if (!write.decision.needs_new_cas) return;
-  write.decision.result.item.cas =
-      store_.get_index()
-          .get_lock(write.operation.hash)
-          .take_cas_token(store_.get_access_times().make_cas_token(context_.worker_index, context_.now));
+  if (write.decision.needs_new_cas) write.decision.result.item.cas = take_cas_token(write.operation.hash);
+}
+
+bool ItemWriter::try_mark_stale(const Operation& operation, const Lookup& lookup) {
+  RecordDirectories& directories = store_.get_log().get_directories();
+  if (lookup.entry.is_chain() || !directories.can_mark_stale()) return false;
+  Segment& segment = store_.get_log().get_segment(lookup.entry.segment);
+  const uint32_t offset = store_.get_geometry().get_offset(lookup.entry);
+  const OperationOptions& options = *operation.options;
+  const UnixSeconds expiry = options.new_expiry ? resolve_expiry(*options.new_expiry, context_.unix_now)
+                                                : directories.find_record(segment, offset).value().expiry;
+  const uint64_t cas = options.new_cas.value_or(0);
+  directories.mark_stale(segment, offset, expiry, cas != 0 ? cas : take_cas_token(operation.hash));
+  return true;
 }
 
 void ItemWriter::commit_entry(Write& write, IndexSlot& slot, IndexEntry entry) {

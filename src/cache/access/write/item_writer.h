@@ -42,6 +42,8 @@ class ItemWriter {
 
   // These require the key's lock.
   WriteStatus write_item(Write& write);
+  // For `md I` of an unavailable record. Returns false if the directories cannot take the mark.
+  bool try_mark_stale(const Operation& operation, const Lookup& lookup);
   // Removes the key's entry, if it has one. `cause` applies unless the item has expired or is lost.
   void remove_entry(const Operation& operation, const Lookup& lookup, Cause cause);
 
@@ -57,6 +59,7 @@ class ItemWriter {
   // Ends a write whose streamed value is no longer readable, and changes its decision.
   WriteStatus finish_lost_partial_value(Write& write);
   IndexSlot* find_slot(const Write& write);
+  uint64_t take_cas_token(uint64_t hash);
   void assign_cas_token(const Write& write);
   void commit_entry(Write& write, IndexSlot& slot, IndexEntry entry);
   // Takes the key's lock, removes the key, and returns kOutOfMemory.
