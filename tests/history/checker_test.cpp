@@ -321,19 +321,38 @@ TEST(KeyChecker, RetriedIncrementCountsOnceOrTwiceButNotAfterASet) {
 
 TEST(KeyChecker, AnOutageExplainsOnlyARefusedCasWithoutAnItem) {
   for (const bool allows_outage : {false, true}) {
-    for (const auto& [command, reply] :
-         {std::pair(kAdd, kExists), std::pair(kCas, kExists), std::pair(kTouch, kOk), std::pair(kDelete, kOk)}) {
+    for (const auto& [command, reply] : {std::pair(kAdd, kExists), std::pair(kCas, kExists),
+                                         std::pair(kTouch, kOk), std::pair(kDelete, kOk)}) {
       const History history =
           start_with(kFirst)
               .add_next({kDelete, kOk})
               .add_next(
                   {.command = command, .reply = reply, .allows_outage = allows_outage, .argument = kSecond});
-      EXPECT_EQ(history.count_anomalies(),
-                allows_outage && command == kCas ? std::optional(AnomalyCounts{.phantom_items = 1}) : std::nullopt)
+      EXPECT_EQ(history.count_anomalies(), allows_outage && command == kCas
+                                               ? std::optional(AnomalyCounts{.phantom_items = 1})
+                                               : std::nullopt)
           << to_string(command);
       EXPECT_FALSE(History(history).add_next(make_hit(kFirst)).is_linearizable()) << to_string(command);
       EXPECT_FALSE(History(history).add_next(make_hit(kSecond)).is_linearizable()) << to_string(command);
     }
+  }
+}
+
+// The item is evicted before the add. The checker minimizes the lost items first, so it blames the increment.
+TEST(KeyChecker, AnEvictionAfterASuppressedIncrementCanCountAsAPhantom) {
+  for (const bool allows_outage : {false, true}) {
+    const History history =
+        start_with({100})
+            .add_next({.command = kIncrement,
+                       .reply = kSuppressed,
+                       .allows_outage = allows_outage,
+                       .argument = {1}})
+            .add_next(
+                {.command = kCas, .reply = kExists, .allows_outage = allows_outage, .argument = kSecond})
+            .add_next(make_write(kAdd, kThird));
+    EXPECT_EQ(history.count_anomalies(),
+              (allows_outage ? AnomalyCounts{.phantom_items = 1, .invalidated_items = 1}
+                             : AnomalyCounts{.lost_items = 1}));
   }
 }
 
