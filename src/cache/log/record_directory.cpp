@@ -19,8 +19,8 @@ namespace {
 constexpr uint32_t kSlackDivisor = 16;
 // What one call of take_surplus_slot may move.
 constexpr uint32_t kMaxMovedSlots = 2;
-// The limit of stale marks. Each takes about 24 bytes of the heap, so they add about 1% to the directories.
-constexpr uint64_t kMinStaleCount = 4096;
+// The limit of stale marks. Each takes about 24 bytes of the heap: 768 KiB and 1% of the directories.
+constexpr uint64_t kMinStaleCount = 32'768;
 constexpr uint64_t kRecordsPerStaleMark = 128;
 
 // With a key of one byte and a tag. So a directory takes at most 60% of a slot.
