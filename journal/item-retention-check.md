@@ -32,6 +32,9 @@ The price is time: about 17 MB/s under load. An owner that waits for the pages e
 tenant garbage within that second, and the tenant evicted beside it. An eviction now needs a search that was made for it or for an earlier eviction.
 The first version forgot the search at each refused plan, and so repeated it without an end.
 
+**A fetch evicted beside free leased slots.** Remote garbage that only a fetch can compact made the planner evict the newest local items for the fetch's slot, also when a demotion would free one.
+A reserve that 70af032 had changed slightly exposed it: `SessionsOfVariedSizes` had 1.78 times LRU's misses (simulated). With a demotion first it has 1.00 again.
+
 ### `md I`
 
 The index entry has no spare bit, and a bit could not hold the new CAS token. So `RecordDirectories` keeps a map from segment and offset to that token, and

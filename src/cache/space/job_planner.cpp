@@ -91,6 +91,7 @@ class Planner {
     if (has_local_garbage(budget.get_local_yield())) return plan_if(true, JobKind::kCompactLocal);
     if (should_compress()) return {JobKind::kCompress};
     if (compaction.kind != JobKind::kNone) {
+      if (can_demote_for_reserve() && can_start(JobKind::kDemote)) return {};
       // A fetch needs local space, which only an eviction makes unless a leased slot is on its way.
       const bool needs_eviction = compaction.kind == JobKind::kFetchGarbage && get_local_balance() < 0 &&
                                   (!snapshot_.can_demote || snapshot_.jobs.remote_gain <= 0);
@@ -122,7 +123,7 @@ class Planner {
     // Write-behind takes only the leased slots that neither a release nor the reserve needs.
     const int64_t leased_count = snapshot_.get_remote_surplus() - snapshot_.jobs.demotion_count;
     const bool has_leased_slots = leased_count > snapshot_.remote_reserve_count + count_unmoved_slots();
-    const bool demotes = has_leased_slots || (balance < 0 && leased_count > snapshot_.output_reserve_count);
+    const bool demotes = has_leased_slots || can_demote_for_reserve();
     // Demotion loses no item, so compaction is only worth what the CPU can spare.
     const bool is_urgent =
         has_idle_link() && (snapshot_.is_writer_waiting || 4 * balance < snapshot_.optional_count);
@@ -243,6 +244,11 @@ class Planner {
   int64_t count_unmoved_slots() const { return int64_t{remote_.releasing_slot_count} - remote_.move_count; }
   uint32_t count_pipelined_segments() const {
     return snapshot_.staged_count + snapshot_.upload_count + snapshot_.jobs.demotion_count;
+  }
+  // The local reserve may take all leased slots but those of remote compaction.
+  bool can_demote_for_reserve() const {
+    return get_local_balance() < 0 &&
+           snapshot_.get_remote_surplus() - snapshot_.jobs.demotion_count > snapshot_.output_reserve_count;
   }
   bool has_idle_link() const { return count_pipelined_segments() < snapshot_.max_staged_count / 4; }
   // Most of a borrower's reserve is for its segments in flight, so evictions need not restore that part
