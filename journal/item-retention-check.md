@@ -17,6 +17,8 @@ At f789efb, 150 of the 158 scripts held, against 154 at 29aa4e5. B2, R19 and bot
 Of 12 further scripts, 9 held. `surge_delays_neighbor` holds alone. `delayed_write_with_round_trip` fails as at 29aa4e5, and is a known issue.
 `remote_tier_bytes` misses its target of 2 network bytes for each byte of a cart: 3.0 to 3.5, against 4.2 at 29aa4e5. Never-read writes take 1.0 instead of 2.0.
 
+At 7b28dbf, with the fixes below, all 73 scripts of lost data (L*, R3 to R6) and of H1, H4, H8 and C1 hold. The others were not repeated.
+
 ## Bugs
 
 | Bug | 29aa4e5 | f789efb | Fixed |
@@ -58,6 +60,9 @@ No batch of sets took over 112 ms, and the losses were those of 29aa4e5 within 2
 forced drains without idle memory, which end after 59 s; reloads down to an eighth and back; owners that fill at 200 MB/s; SIGKILL and SIGTERM of a lender during overwrites; and
 tenants of 512 MiB with 4 workers. An owner of 100 B values takes 122 MiB instead of 110, so its borrower keeps 36% of its items instead of 43%.
 Carts that follow their miss, and are read and deleted once, lose nothing. Nor does a tenant at 80% of its floor whose lender is killed after fast overwrites, but it had borrowed 128 MiB of idle memory instead of 12.
+
+**Open:** after a lender's SIGKILL during overwrites at 60 MB/s, the borrower also evicted 821 of 256,000 items beside idle memory, and 3,050 at 7b28dbf, where a batch waited 203 ms.
+29aa4e5 evicted none in two runs. In three runs alone the killed lender held no pages, so the load may or may not be the cause.
 
 ## Replaced tests
 
