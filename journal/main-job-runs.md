@@ -329,3 +329,9 @@ Failed gets of running servers: 2275517. Wrong values: 0 in 479276440 gets. Audi
 Next: let uploads and read-backs yield while the workers are saturated, and evict remote segments without reading them. Then find the reads above the limit on 4 servers over loopback, where they also occur.
 
 The four runs took 107 core-hours, with their control runs.
+
+## 16 machines: the new remote tier
+
+The question: with copies, directories, write-behind and overlapping remote reads, do the bytes between peers, the failed gets and the reads of
+`triple_load` fall on real links? One machine cannot answer it, because the tunnels compete with the server for its cores. Sixteen are the fewest on
+which a borrower has a dozen lenders of unequal speed. The old and the new build run on the same machines.
