@@ -181,14 +181,17 @@ void measure_uploads(benchmark::State& state) {
   const std::unique_ptr<AesGcm> cipher = make_aes_gcm({});
   const std::string plaintext(256 * size_t{kPageBytes}, 'x');
   std::atomic<size_t> page_count = 0;
-  run_transfers(state, fleet, state.range(1), [&](TransferDriver& driver, PageTransfer::Callback on_complete) {
-    TransferBuffer buffer = driver.reserve_buffer();
-    const char* const source = &plaintext[page_count++ * kPageBytes % plaintext.size()];
-    for (size_t offset = 0; record_bytes > 0 && offset + record_bytes <= kPageBytes; offset += record_bytes)
-      cipher->encrypt_message(0, {}, {source + offset, record_bytes - AesGcm::kTagBytes}, buffer.get() + offset);
-    fleet.borrower.get_page_transfer().start_write(driver.find_page(0, fleet.lenders.size() - 1),
-                                                   std::move(buffer), std::move(on_complete));
-  });
+  run_transfers(
+      state, fleet, state.range(1), [&](TransferDriver& driver, PageTransfer::Callback on_complete) {
+        TransferBuffer buffer = driver.reserve_buffer();
+        const char* const source = &plaintext[page_count++ * kPageBytes % plaintext.size()];
+        for (size_t offset = 0; record_bytes > 0 && offset + record_bytes <= kPageBytes;
+             offset += record_bytes)
+          cipher->encrypt_message(0, {}, {source + offset, record_bytes - AesGcm::kTagBytes},
+                                  buffer.get() + offset);
+        fleet.borrower.get_page_transfer().start_write(driver.find_page(0, fleet.lenders.size() - 1),
+                                                       std::move(buffer), std::move(on_complete));
+      });
 }
 
 // Moves pages from the first lender to the others.

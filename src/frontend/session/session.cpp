@@ -270,18 +270,22 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   if (!download_) download_ = ValueDownload::start_frame(call, access);
   ValueDownload::send_referenced_values(call, download_);
   if (index > 0) remote_reads_.finish_item();
-  if (state != State::kAwaitsRemote) return index;
+  if (state == State::kAwaitsRemote) start_remote_round(call, access, index, undecoded_input);
+  return index;
+}
+
+void Session::start_remote_round(Call& call, CacheAccess& access, size_t index,
+                                 std::string_view undecoded_input) {
   if (download_) {
     download_->start_round(call, access, remote_reads_);
   } else if (backlog_monitor_.is_overloaded(call.now) && call.progress.request_count + index > 0) {
     // Whether a request is shed depends on its own arrival time, which only the first of a call has.
-    state = State::kYielded;
+    call.progress.state = State::kYielded;
     call.exhaust_budget();
   } else {
     remote_reads_.start_round(call, access, index, sequencer_.get_executed_count() + index, decoder_,
                               undecoded_input);
   }
-  return index;
 }
 
 WriteDecision Session::admit_request(CacheAccess& access, size_t index, bool is_last) {

@@ -120,6 +120,8 @@ class Session final {
   // Executes the batch up to a request that has to wait, or that needs execute_control_request. Returns the
   // number of executed requests.
   size_t execute_operations(Call& call, std::string_view undecoded_input);
+  // For the download in progress, or else for the operations from `index` on.
+  void start_remote_round(Call& call, CacheAccess& access, size_t index, std::string_view undecoded_input);
   // For the request at `index`. With `is_last`, the input has no later one.
   WriteSequencer::WriteDecision admit_request(CacheAccess& access, size_t index, bool is_last);
   OperationResult execute_request(Call& call, CacheAccess& access, size_t index);

@@ -140,8 +140,8 @@ bool can_report_existence(const ItemState& state, const Operation& operation) {
 // True if the operation removes an item whose lender is silent, and then acts as after an eviction.
 bool may_invalidate_item(const Operation& operation) {
   const Command command = operation.command;
-  return operation.allows_outage && (is_concatenation(command) ||
-                                     is_arithmetic(command) || command == Command::kVivifyingGet);
+  return operation.allows_outage &&
+         (is_concatenation(command) || is_arithmetic(command) || command == Command::kVivifyingGet);
 }
 
 // The transition of a command that acts as if the item were absent.

@@ -6,8 +6,6 @@
 
 #include "base/arithmetic.h"
 
-#include "base/arithmetic.h"
-
 namespace memtide::sim::scale {
 namespace {
 
