@@ -335,3 +335,110 @@ The four runs took 107 core-hours, with their control runs.
 The question: with copies, directories, write-behind and overlapping remote reads, do the bytes between peers, the failed gets and the reads of
 `triple_load` fall on real links? One machine cannot answer it, because the tunnels compete with the server for its cores. Sixteen are the fewest on
 which a borrower has a dozen lenders of unequal speed. The old and the new build run on the same machines.
+
+**The answer: the bytes fell, and the reads and the failed gets did not measurably.** Each row is one run. The two clusters were different machines.
+
+| Cluster | Build, in the order of the runs | Reads against trading off (limit 0.526) | Failed gets, all in `triple_load` | There: peer MB/s sent + received | There: CPU stolen, % | Highest p99 before it, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | c4057d1, new | 0.642 | 0 | 81 + 90 | 12 | 72 |
+| First | 29aa4e5, old | 0.683 | 1,158,088 | 56 + 106 | 22 | 108 |
+| Second | 1356916, new | 0.661 | 159,019 | 41 + 63 | 12 | 85 |
+| Second | 29aa4e5, old | 0.629 | 38,259 | 79 + 138 | 8 | 141 |
+
+No run had a wrong value, and each audit was exact. In each pair, the run with less stolen CPU won, so the hosts' noise exceeds the builds' difference.
+
+- At c4057d1, about 37 MB/s of survivors crossed the link twice while the machines were saturated: each tenant's cleaner saw only its own busy time. 1356916 counts
+  the wall time of all of a server's jobs, which is the likely cause of its fewer bytes.
+- Wrong guess: that fewer bytes would relieve the workers. In `triple_load` they still ran on 0.91 core and waited for 0.85, and the tunnel and the kernel took 0.82.
+- The new build reads more in `donor_surge` in both pairs (1.56 and 1.44 million, against 1.45 and 1.41), and in `second_wave` (3.44 and 3.45, against 3.37). The cause is not measured.
+- Most of the reads above the limit remain in `triple_load`. They come from the division of memory, which protects unread writes ([trading](../docs/trading.md#choosing-idle_age)).
+
+The six runs took 25 core-hours. This is the report of 1356916:
+
+16 of 16 machines have results; 4 surged, and 1 were paused.
+Database reads relative to trading off: 0.661. The limit: 0.525.
+Failed gets of running servers: 159019. Wrong values: 0 in 76694995 gets. Audit: exact.
+
+| Tenants of running servers | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 45 | 20 | 20 | 20 | 45 | 25 | 25 | 200 |
+| Gets | 13.9M | 6.19M | 6.17M | 6.17M | 13.9M | 8.44M | 18.4M | 73.1M |
+| Database reads | 1.3M | 304k | 323k | 208k | 3.45M | 1.44M | 4.3M | 11.3M |
+| Of these, on surging machines | 1.29M | 302k | 321k | 206k | 3.44M | 1.27M | 4.29M | 11.1M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 159k | 159k |
+| Database reads with trading off | 2.11M | 933k | 916k | 902k | 4.2M | 2.23M | 5.83M | 17.1M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| The limit: the optimum, with no fault | 1.3M | 286k | 190k | 130k | 3.31M | 1.19M | 2.58M | 8.98M |
+| Not counted: failed gets of paused servers | 0 | 0 | 153k | 0 | 0 | 0 | 0 | 153k |
+
+| Latency, ms | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gets of surging machines: p50 / p99 | 1.36 / 70.3 | 4.65 / 84.9 | 3.24 / 40.4 | 2.46 / 30.7 | 2.92 / 47.7 | 6.49 / 49.8 | 35.1 / 2064 |
+| With trading off | 0.21 / 7.41 | 0.28 / 10.1 | 0.23 / 10.1 | 0.43 / 17.0 | 0.27 / 15.6 | 0.32 / 12.5 | 0.38 / 11.1 |
+| p99 of half / 90% / the last of them | 11.1 / 127 / 127 | 19.7 / 187 / 187 | 29.1 / 51.9 / 51.9 | 20.7 / 46.7 / 46.7 | 43.5 / 56.1 / 56.1 | 46.7 / 54.0 / 54.0 | 262 / 2097 / 2097 |
+| Their remote reads: mean | 3.89 | 6.10 | 3.51 | 2.15 | 4.67 | 4.96 | 6.65 |
+| Their bare round trip: p50 / p99 | 2.65 / 35.1 | 4.39 / 46.7 | 2.85 / 26.0 | 2.20 / 19.7 | 2.72 / 28.0 | 2.79 / 28.6 | 3.57 / 36.2 |
+| Gets of other machines: p50 / p99 | 0.37 / 17.0 | 0.41 / 26.5 | 0.39 / 16.6 | 0.35 / 12.7 | 0.40 / 18.6 | 0.38 / 16.1 | 0.33 / 19.1 |
+
+| Busy connections of the fastest 90% of surging machines | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean count on a machine | 7.57 | 14.8 | 13.7 | 12.8 | 13.1 | 17.2 | 20.2 |
+| % executing | 5.67 | 3.40 | 3.56 | 3.71 | 4.00 | 2.80 | 4.17 |
+| % free_slot | 0 | 0 | 0.72 | 0.00 | 1.36 | 0.24 | 1.10 |
+| % pending_write | 0 | 0.08 | 0 | 0 | 0 | 0 | 0.24 |
+| % remote_read | 81.0 | 82.8 | 82.9 | 83.6 | 78.3 | 84.5 | 60.0 |
+| % worker_queue | 13.3 | 13.7 | 12.8 | 12.6 | 16.3 | 12.5 | 34.5 |
+
+| Surging machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 48.4 / 12.7 / 0.01 | 29.7 / 24.2 / 0 | 37.4 / 12.3 / 0.00 | 41.3 / 7.34 / 0.01 | 36.3 / 9.15 / 0.01 | 34.7 / 7.36 / 0.01 | 17.9 / 12.1 / 0 |
+| Cores of the server / the load / the rest | 0.76 / 0.44 / 0.29 | 0.86 / 0.40 / 0.50 | 0.90 / 0.42 / 0.60 | 0.85 / 0.40 / 0.70 | 1.03 / 0.44 / 0.64 | 1.03 / 0.39 / 0.81 | 1.40 / 0.53 / 0.82 |
+| Cores running / runnable: acceptor | 0.01 / 0.02 | 0.01 / 0.05 | 0.01 / 0.03 | 0.01 / 0.02 | 0.01 / 0.03 | 0.01 / 0.04 | 0.01 / 0.06 |
+| Cores running / runnable: control | 0.02 / 0.02 | 0.04 / 0.04 | 0.04 / 0.03 | 0.02 / 0.02 | 0.04 / 0.04 | 0.04 / 0.04 | 0.07 / 0.12 |
+| Cores running / runnable: maintenance | 0.07 / 0.06 | 0.08 / 0.10 | 0.10 / 0.08 | 0.07 / 0.05 | 0.23 / 0.14 | 0.18 / 0.16 | 0.34 / 0.40 |
+| Cores running / runnable: page-reads | 0 / 0 | 0 / 0 | 0.00 / 0.01 | 0.01 / 0.01 | 0.00 / 0.01 | 0.00 / 0.01 | 0.01 / 0.03 |
+| Cores running / runnable: page-transfers | 0.03 / 0.05 | 0.04 / 0.12 | 0.04 / 0.07 | 0.02 / 0.04 | 0.09 / 0.16 | 0.09 / 0.15 | 0.07 / 0.23 |
+| Cores running / runnable: worker | 0.63 / 0.27 | 0.70 / 0.54 | 0.72 / 0.50 | 0.72 / 0.49 | 0.67 / 0.59 | 0.71 / 0.68 | 0.91 / 0.85 |
+| Tenants' peer traffic sent / received, MB/s | 13.8 / 10.7 | 15.0 / 26.3 | 17.7 / 29.3 | 12.1 / 26.8 | 54.0 / 32.4 | 40.2 / 40.6 | 41.3 / 62.7 |
+| Borrowers' reads / writes, MB/s | 0 / 0 | 0 / 0 | 0.10 / 0.45 | 0.25 / 0.13 | 0.40 / 0.60 | 0.37 / 0.46 | 0.51 / 0.18 |
+
+| Other machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 58.0 / 20.2 / 0.02 | 52.7 / 20.5 / 0.01 | 54.2 / 16.8 / 0.01 | 55.3 / 13.3 / 0.02 | 50.6 / 19.5 / 0.01 | 45.2 / 19.1 / 0.01 | 49.7 / 13.9 / 0.02 |
+| Cores of the server / the load / the rest | 0.14 / 0.09 / 0.20 | 0.16 / 0.09 / 0.27 | 0.16 / 0.08 / 0.32 | 0.16 / 0.08 / 0.37 | 0.17 / 0.08 / 0.34 | 0.20 / 0.09 / 0.40 | 0.20 / 0.08 / 0.42 |
+| Cores running / runnable: acceptor | 0.01 / 0.03 | 0.01 / 0.04 | 0.01 / 0.04 | 0.01 / 0.03 | 0.01 / 0.04 | 0.01 / 0.05 | 0.01 / 0.04 |
+| Cores running / runnable: control | 0.01 / 0.01 | 0.02 / 0.02 | 0.02 / 0.02 | 0.01 / 0.01 | 0.02 / 0.02 | 0.02 / 0.03 | 0.02 / 0.02 |
+| Cores running / runnable: page-reads | 0.04 / 0.05 | 0.05 / 0.06 | 0.06 / 0.08 | 0.07 / 0.07 | 0.05 / 0.08 | 0.07 / 0.13 | 0.09 / 0.12 |
+| Cores running / runnable: page-transfers | 0.01 / 0.01 | 0.01 / 0.02 | 0.01 / 0.03 | 0.01 / 0.02 | 0.03 / 0.05 | 0.02 / 0.07 | 0.02 / 0.06 |
+| Cores running / runnable: worker | 0.06 / 0.07 | 0.06 / 0.08 | 0.06 / 0.08 | 0.06 / 0.06 | 0.06 / 0.09 | 0.07 / 0.12 | 0.06 / 0.10 |
+| Tenants' peer traffic sent / received, MB/s | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Borrowers' reads / writes, MB/s | 3.66 / 4.67 | 8.78 / 4.70 | 10.5 / 6.28 | 9.16 / 2.84 | 10.7 / 18.0 | 13.6 / 13.2 | 20.7 / 13.8 |
+
+| The slowest 10% of surging machines / the others | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 127 / 19.1 | 187 / 37.2 | 51.9 / 30.1 | 46.7 / 21.8 | 56.1 / 44.6 | 54.0 / 48.8 | 2097 / 266 |
+| A slower machine: CPU stolen, % | 39.2 / 3.79 | 37.2 / 19.8 | 16.5 / 10.9 | 5.50 / 7.96 | 16.9 / 6.54 | 8.71 / 6.91 | 32.7 / 5.10 |
+| CPU idle, % | 23.4 / 56.9 | 20.5 / 32.8 | 33.3 / 38.8 | 38.2 / 42.3 | 32.1 / 37.7 | 32.9 / 35.3 | 11.4 / 20.1 |
+| More work: thousand gets/s | 54.1 / 54.2 | 54.2 / 54.4 | 54.4 / 54.2 | 54.0 / 54.1 | 54.2 / 54.2 | 54.0 / 54.3 | 153 / 154 |
+| More work: thousand remote hits/s | 4.37 / 4.41 | 8.21 / 9.13 | 7.51 / 9.01 | 9.58 / 10.4 | 4.45 / 5.26 | 9.69 / 9.45 | 20.4 / 25.9 |
+| A fault: lost probes, % | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Waiting for others: remote read, ms | 8.42 / 2.55 | 13.4 / 3.79 | 0 / 3.51 | 0 / 2.58 | 5.59 / 4.40 | 5.24 / 4.86 | 10.3 / 5.69 |
+| Largest wait | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read |
+
+| Memory of the fleet | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Borrowed / idle at the end, GiB | 2.27 / 1.53 | 2.79 / 0.00 | 2.76 / 0.31 | 3.31 / 0.50 | 4.07 / 0 | 3.71 / 0 | 3.62 / 0 |
+| Lease requests refused, % | 0.15 | 5.42 | 21.7 | 3.52 | 25.4 | 77.8 | 68.8 |
+| Hits that were remote, % on surging machines | 9.36 | 17.6 | 17.2 | 19.8 | 14.4 | 22.9 | 22.2 |
+| % of misses: evicted | 0 | 0.23 | 14.9 | 20.0 | 3.73 | 21.2 | 54.7 |
+| % of misses: lender_lost | 0 | 0 | 10.6 | 16.0 | 0.01 | 0 | 0 |
+| % of misses: recalled | 0 | 0 | 0 | 0.06 | 0 | 0.23 | 0.86 |
+| % of misses: unavailable | 0.33 | 5.92 | 15.4 | 2.01 | 0.24 | 0.70 | 1.57 |
+| % of misses: unknown | 99.7 | 93.9 | 59.1 | 61.9 | 96.0 | 77.9 | 42.9 |
+
+| Machines | Half / 90% / the last |
+| --- | --- |
+| Joined, s after the last server's start | 0.75 / 1.05 / 1.10 |
+| First remote page, s into the surge | 6.50 / 6.50 / 6.50 |
+| Half of its peak of remote memory, s into the surge | 42.5 / 45.2 / 45.2 |
+| Peak RSS of the server, MiB | 934 / 1088 / 1089 |

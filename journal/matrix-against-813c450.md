@@ -178,3 +178,37 @@ host was busy. No get failed. Single runs of `large_values`, `batch_and_sale` an
 Three of 197 fresh seeds exceed the first bound, and all three borrow. The worst, 3000080, is a regression (simulated): its misses are 1.157 of LRU's, against 1.007 at 813c450.
 It stores sessions of up to 6 MB after a miss, in 17 MiB with 211 MiB borrowed. The likely cause is the third wait rule: such a fill exceeds the free local slots, and evicts
 instead of waiting for an upload. That was not confirmed, and the other two seeds were not compared. Write-behind would make those slots free without the network.
+
+## The new remote tier, at ee4da1c
+
+Medians of three alternating runs on a machine that ran nothing else, with 5 CPUs for each row and six rows at a time. Cells are 813c450 / ee4da1c. No value was wrong.
+
+| Row | Reads | p99, ms | Failed gets | CPU, s | RSS, MiB | Peer MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `roomy` | 102,296 / 102,296 | 2.9 / 3.6 | 0 / 0 | 13.9 / 14.5 | 910 / 913 | 567 / 604 |
+| `full` | 133,889 / 140,323 | 5.3 / 48 | 0 / 0 | 20.4 / 19.1 | 387 / 391 | 1,378 / 1,138 |
+| `one_connection` | 39,548 / 52,134 | 2.0 / 1.4 | 0 / 0 | 8.5 / 8.8 | 384 / 387 | 399 / 303 |
+| `pool` | 38,998 / 39,558 | 1.4 / 1.1 | 0 / 0 | 15.8 / 13.6 | 382 / 387 | 440 / 370 |
+| `values_200b` | 280,916 / 351,182 | 2.5 / 4.1 | 0 / 0 | 17.7 / 17.5 | 383 / 387 | 428 / 325 |
+| `values_200kb` | 2,762 / 2,860 | 11 / 2.5 | 0 / 0 | 15.0 / 9.3 | 386 / 393 | 2,941 / 2,467 |
+| `json_2kb` | 66,193 / 80,224 | 2.9 / 1.8 | 0 / 0 | 23.3 / 23.8 | 254 / 270 | 137 / 324 |
+| `json_100kb` | 2,151 / 2,479 | 3.7 / 1.9 | 0 / 0 | 8.6 / 8.2 | 233 / 245 | 488 / 585 |
+| `carts_100` | 233,342 / 242,606 | 40 / 28 | 0 / 0 | 25.7 / 23.6 | 587 / 588 | 2,017 / 1,284 |
+| `carts_300` | 312,243 / 251,041 | 2584 / 170 | 183,884 / 0 | 31.6 / 28.0 | 599 / 620 | 4,609 / 3,122 |
+| `link_jitter` | 443,253 / 292,427 | 3255 / 56 | 291,733 / 0 | 13.7 / 17.3 | 788 / 789 | 362 / 881 |
+| `link_jitter_single` | 442,585 / 292,208 | 2315 / 131 | 288,722 / 0 | 12.5 / 12.5 | 784 / 789 | 369 / 899 |
+| `link_500mbit` | 327,761 / 300,117 | 2449 / 4.3 | 62,927 / 0 | 19.7 / 20.5 | 789 / 779 | 636 / 585 |
+| `link_100mbit` | 131,149 / 79,343 | 4765 / 62 | 117,319 / 0 | 7.8 / 13.8 | 342 / 342 | 83 / 141 |
+| `pausing_host` | 1,747,144 / 745,755 | 3322 / 178 | 1,616,705 / 0 | 12.5 / 24.8 | 788 / 803 | 366 / 1,696 |
+| `neighbor` | 101,021 / 93,060 | 110 / 56 | 0 / 0 | 20.5 / 17.9 | 416 / 425 | 1,958 / 2,367 |
+| `overload` | 170,495 / 186,480 | 2584 / 114 | 89,925 / 0 | 36.8 / 32.0 | 397 / 441 | 4,777 / 3,594 |
+
+| Worse | By | Reason |
+| --- | --- | --- |
+| Reads of `json_2kb` and `json_100kb` | 21% and 15% | Not measured. Probably values that are demoted or evicted before the background job has compressed them. |
+| Reads of `values_200b` and `one_connection` | 25% and 32%, the latter not in every run | Not found |
+| Reads of `full`, `carts_100` and `overload` | 5%, 4% and 9%, within the runs' ranges | Probably survivors that are dropped for fewer transfers: peer bytes fell by 17% to 36%. |
+| p99 of `full` | 48 ms against 5 | Not found. The host delayed this group's CPUs, but 813c450 ran in turn with it. |
+| RSS of `overload`; CPU and peer bytes of the slow links | As in the tables above | As there |
+
+Against the earlier tables, which ran on another machine with 6 CPUs, p99 is also higher for `link_jitter` (56 ms, was 21), `link_jitter_single` (131, was 22) and `neighbor` (56, was 6).
