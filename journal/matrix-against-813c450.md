@@ -206,9 +206,12 @@ Medians of three alternating runs on a machine that ran nothing else, with 5 CPU
 | Worse | By | Reason |
 | --- | --- | --- |
 | Reads of `json_2kb` and `json_100kb` | 21% and 15% | Not measured. Probably values that are demoted or evicted before the background job has compressed them. |
-| Reads of `values_200b` and `one_connection` | 25% and 32%, the latter not in every run | Not found |
+| Reads of `values_200b` and `one_connection` | 25% and 32%, the latter not in every run | In the worse runs, the prefill ends before the first leases arrive: `one_connection` has 53,000 reads when it starts with 64 to 71 MiB, and 39,700 with 256. Why they are late is not known. In `values_200b`, attempts to compress also keep the writers' reserve empty, and the write pressure reaches 0.95. |
 | Reads of `full`, `carts_100` and `overload` | 5%, 4% and 9%, within the runs' ranges | Probably survivors that are dropped for fewer transfers: peer bytes fell by 17% to 36%. |
 | p99 of `full` | 48 ms against 5 | Not found. The host delayed this group's CPUs, but 813c450 ran in turn with it. |
 | RSS of `overload`; CPU and peer bytes of the slow links | As in the tables above | As there |
 
 Against the earlier tables, which ran on another machine with 6 CPUs, p99 is also higher for `link_jitter` (56 ms, was 21), `link_jitter_single` (131, was 22) and `neighbor` (56, was 6).
+
+Tried in 64115b2, and reverted: an evicting tenant restores its reserve before it compresses. On a loaded machine, the median reads of `values_200b` fell from 329,000 to 318,000
+(7 runs each), and those of `json_2kb` rose from 97,000 to 104,000 (3 runs each). Both ranges overlap, so it needs a quiet machine to decide.

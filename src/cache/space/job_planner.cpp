@@ -262,11 +262,8 @@ class Planner {
            !refused_kinds_[static_cast<size_t>(JobKind::kDemote)] &&
            snapshot_.get_remote_surplus() > snapshot_.output_reserve_count;
   }
-  // Instead of an eviction or a demotion, while the writers have slots. A tenant that evicts in any case
-  // restores its reserve first, since new segments to compress would keep that empty.
+  // Instead of an eviction or a demotion, while the writers have slots.
   bool should_compress() const {
-    if (get_local_balance() < 0 && snapshot_.budget.eviction_share >= CleaningBudget::kMinOverflowShare)
-      return false;
     return findings_.can_compress && can_start(JobKind::kCompress) && !snapshot_.wait.bypasses_network &&
            snapshot_.log.client_slot_count + snapshot_.clean_count > snapshot_.optional_count / 4;
   }
