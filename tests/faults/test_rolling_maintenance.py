@@ -9,6 +9,9 @@ from support.processes import wait_until
 MIN_KEPT_SHARE = 0.9
 # Uniform gets need about ln(1000) passes over the keys until under 0.1% miss. Each pass has its own timeout.
 WARMUP_PASS_COUNT = 6
+# The other borrowers' 40 pages, and 16 for the directories of KEY_COUNT remote items. measure_retention requires that
+# all keys fit, and with 40 pages the limit of local metadata leaves no space for garbage and reserves.
+READER_SIZE_PAGES = 56
 
 
 def configure_keys(server, key_paths):
@@ -53,8 +56,9 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
         for server in fleet.servers:
             configure_keys(server, key_paths[:1])
         fleet.proxy.replace_keys([path.read_text() for path in key_paths])
-        fleet.start()
         reader = fleet.borrowers[-1]
+        reader.config["tenant"][0]["size"] = fleet.format_pages(READER_SIZE_PAGES)
+        fleet.start()
         with (HistoryRun(*fleet.endpoints[:-1], keys=KEY_COUNT // 2, clients=2, preload=True, lender_outages=True),
               HistoryRun(fleet.endpoints[-1], cache_aside=True, keys=KEY_COUNT, clients=2) as reads):
             reads.wait_for_hits(WARMUP_PASS_COUNT * KEY_COUNT, hits_per_timeout=KEY_COUNT)
