@@ -62,6 +62,8 @@ No thread of the borrower was saturated, and the limit has not been found. 813c4
   hit 25% with 30,000 evictions, against 42% with 8,400 at 29aa4e5. With an allowance for each kind it hits 49% with 100 to 500 (measured, overloaded host).
 - **Write-behind may take open segments.** In a small tenant that opens another, without an end.
 - **A release takes the free leased slots at once,** so the survivors of its segments had no output. Without a free slot, victims now come from the pages that stay.
+- **Evictions for writers can precede all remote compaction.** Under ASan, writers kept the local balance negative, so a release never got leased slots: a drain returned
+  2 of 60 pages in 90 s (measured, overloaded host). Such a release now compacts segments that are half garbage first. Without garbage it still waits for a pause of the writers.
 - **A compression step that runs out of slots** leaves garbage, whose compaction started the same step again.
 - **The size.** The aim was 1,500 lines. The planner, the jobs and the rules for chains, flushes and waits take 2,900 in `space` and 1,400 in `cleaner`.
 
@@ -69,6 +71,7 @@ No thread of the borrower was saturated, and the limit has not been found. 813c4
 
 | Test | Now | Reason |
 | --- | --- | --- |
+| `test_rolling_maintenance_keeps_values_and_hits` | Its reader has 56 pages instead of 40, with the same keys and bounds | The directories of its 30,000 items take 16 pages. With 40 it could borrow only 446, and kept missing 1% under sanitizers. |
 | `FillsNeverWaitAndStillSaturateTheLink` | The same bounds on a congested link, and rule 5's bound otherwise | Fills share the allowance |
 | `AFillOfAnotherConnectionsMissNeverWaits`, `FillsThatSaturateTheLinkDoNotStarveALoader` | Rule 5's bound for the fills | Likewise |
 | `TheRefillsOfAFullTenantAreNotHeld*` | At most 200 ms, not less than 200 ms | Likewise |

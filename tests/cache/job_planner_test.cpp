@@ -75,6 +75,23 @@ TEST(JobPlannerTest, WritersThatMayNotWaitEvictNothingForTheSlotsOfAnIdleLink) {
   EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictLocal);
 }
 
+TEST(JobPlannerTest, EvictionsForWritersDoNotStarveAReleaseThatLacksLeasedSlots) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  snapshot.writer_reserve_count = 32;
+  snapshot.log = {.free_slot_count = 2};
+  snapshot.local_surplus = -32;
+  snapshot.wait.bypasses_network = true;
+  snapshot.remote.free_slot_count = 2;
+  snapshot.findings.remote_garbage_shares = {0.9, 0.9, 0.9};
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictLocal);
+  snapshot.remote.releasing_slot_count = 300;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kCompactRemote);
+  snapshot.remote.free_slot_count = 0;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kFetchGarbage);
+  snapshot.jobs.remote_gain = 1;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictLocal);
+}
+
 TEST(JobPlannerTest, WriteBehindEvictsNothingAndLeavesTheRemoteReserve) {
   SpaceSnapshot snapshot = make_full_borrower();
   snapshot.optional_count = 60;

@@ -65,11 +65,26 @@ class Planner {
   // For a writer or an owner that may not wait, the tenant evicts what a cache of its local size would.
   JobPlan plan_bypass() const {
     if (!snapshot_.wait.bypasses_network || get_local_balance() >= 0 || uses_idle_link()) return {};
+    if (const JobPlan plan = plan_move_targets(); plan.kind != JobKind::kNone) return plan;
     const bool overflows = snapshot_.live_count > snapshot_.local_count;
     const double min_share = overflows ? snapshot_.budget.cpu_pressure * CleaningBudget::kMaxLocalYield
                                        : snapshot_.budget.get_local_yield();
     if (has_local_garbage(min_share)) return plan_if(true, JobKind::kCompactLocal);
     return plan_eviction(JobKind::kEvictLocal);
+  }
+
+  // Writers can keep the local balance negative without an end, so a release that lacks leased slots does not
+  // wait for plan_reclamation. One compaction runs at a time, and evictions continue during its transfers.
+  JobPlan plan_move_targets() const {
+    if (count_unmoved_slots() <= 0 || remote_.free_slot_count > snapshot_.output_reserve_count ||
+        snapshot_.jobs.remote_gain > 0 || snapshot_.jobs.fetch_count > 0 ||
+        snapshot_.wait.slot_wait >= kMaxCopyWait) {
+      return {};
+    }
+    const JobPlan compaction = choose_remote_compaction(kIdleGarbageShare);
+    const bool can_fetch = compaction.kind == JobKind::kFetchGarbage && has_spare_slots() &&
+                           !refused_kinds_[static_cast<size_t>(JobKind::kFetchGarbage)];
+    return can_fetch || can_start(compaction.kind) ? compaction : JobPlan();
   }
 
   JobPlan plan_expiry() const {
@@ -212,10 +227,14 @@ class Planner {
                                            get_local_balance() < -1 || snapshot_.wait.bypasses_network)) {
       return false;
     }
-    if (log.free_slot_count >= Log::kSpareSlotCount + snapshot_.jobs.copying_count) return true;
+    if (has_spare_slots()) return true;
     const int64_t coming_count = log.reclaiming_slot_count + snapshot_.jobs.copying_count +
                                  (snapshot_.can_await_uploads() ? snapshot_.count_uploads() : 0);
     return kind < JobKind::kFetchGarbage && coming_count == 0;
+  }
+
+  bool has_spare_slots() const {
+    return snapshot_.log.free_slot_count >= Log::kSpareSlotCount + snapshot_.jobs.copying_count;
   }
 
   // The local slots beyond the reserve that are free, or will be without a further job that copies.
