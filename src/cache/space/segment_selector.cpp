@@ -13,7 +13,10 @@ namespace {
 
 // A search stands for one cleaning for each this many segments. At most that share of a tier is therefore
 // evicted before new garbage is seen.
-constexpr size_t kSegmentsPerCleaning = 256;
+constexpr size_t kMaxSegmentsPerCleaning = 256;
+// Small segments lower that count to one for each this many bytes. Otherwise the searches would take several
+// times the CPU of the cleanings.
+constexpr size_t kCleanedBytesPerVisit = 128;
 // A cleaning that frees less of its segment has freed almost nothing.
 constexpr double kMinYieldShare = 1.0 / 16;
 // While a writer waits, this many such cleanings in a row count as one stall.
@@ -98,7 +101,9 @@ std::vector<double> SegmentSelector::update_garbage(
       if (const double share = get_share(*segment); share > 0) ranks.emplace_back(share, segment);
     }
   };
-  const size_t max_cleaning_count = segment_count / kSegmentsPerCleaning;
+  const size_t max_cleaning_count =
+      segment_count /
+      std::clamp<size_t>(geometry_.segment_bytes / kCleanedBytesPerVisit, 1, kMaxSegmentsPerCleaning);
   if (list.cleaning_count < max_cleaning_count) rank_segments(list.segments);
   if (list.cleaning_count >= max_cleaning_count || (ranks.empty() && !list.segments.empty())) {
     for (const Group group : groups) rank_segments(order_.get_segments(group));

@@ -27,6 +27,8 @@ class SegmentSelector {
   void discard_candidates() { local_garbage_.cleaning_count = remote_garbage_.cleaning_count = kStale; }
   // Call it before each choice of a job, which can take several calls of find_candidates.
   void start_planning() { local_garbage_.is_current = remote_garbage_.is_current = false; }
+  // Whether all segments have been visited since start_planning.
+  bool has_current_candidates() const { return local_garbage_.is_current && remote_garbage_.is_current; }
   // Before an eviction. Discards the candidates and returns true, unless they were searched for this choice
   // or for an earlier eviction. Garbage can have appeared since any other search.
   bool discard_outdated_candidates();

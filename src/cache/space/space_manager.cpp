@@ -262,6 +262,10 @@ MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& loc
       return MaintenanceStatus::kPolling;
     }
     if (plan.kind == JobKind::kNone) {
+      if (jobs_.empty() && inspector_.has_idle_garbage() && !selector_.has_current_candidates()) {
+        selector_.discard_candidates();  // Segments that are not among them can have more garbage.
+        return MaintenanceStatus::kWorking;
+      }
       if (jobs_.empty()) inspector_.clear_idle_garbage();
       if (snapshot.release_count > 0 &&
           snapshot.log.job_slot_count > store_.get_log().get_status().job_slot_count)
