@@ -23,7 +23,8 @@ bool CompressionMaintainer::plan_work(const MaintenanceConditions& conditions) {
   const std::scoped_lock lock(mutex_);
   queue_complete_segments();
   for (std::deque<Cursor>* queue : {&new_cursors_, &other_cursors_}) {
-    if (queue->size() <= 2 * size_t{conditions.local_count}) continue;
+    // Not by local_count, which a pending release lowers far below the live segments.
+    if (queue->size() <= 2 * size_t{store_.get_log().get_end_id()}) continue;
     std::erase_if(*queue, [&](const Cursor& cursor) {
       return store_.get_log().find_local_records(cursor.segment).empty();
     });
