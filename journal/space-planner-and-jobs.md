@@ -60,6 +60,10 @@ No thread of the borrower was saturated, and the limit has not been found. 813c4
   which needs both the pacer's signal and that of a link full of reads: with only the first, one seed of two still failed. With both, none of eight does.
 - **Fills and other writes can share one allowance.** The fills' waits for a CPU used it up, and all writes then evicted beside an idle link. The fault tests' racing fleet
   hit 25% with 30,000 evictions, against 42% with 8,400 at 29aa4e5. With an allowance for each kind it hits 49% with 100 to 500 (measured, overloaded host).
+- **Every wait of a fill can use up its allowance.** Under TSan, refills of 300 KB values waited for the cleaner's CPU, and then evicted beside an idle link: 3,300 evictions in 35 s, with 50 of 89 items
+  held and half of the leased slots free. An eviction ends a whole chain, so its few demoted chunks were wasted. Fewer garbage searches did not end that. Such waits now count only in a full tenant, and the test takes 5 s.
+- **The queues of compression can be purged by the tenant's target size.** A shrink from 6,400 pages to 64 then purged them in each step: over 180 s under TSan, and now 32 s.
+- **A search for garbage can precede each cleaning.** With segments of 4 KiB, searches took 75% of the maintenance thread under TSan. Their share now follows the segment's size.
 - **Write-behind may take open segments.** In a small tenant that opens another, without an end.
 - **A release takes the free leased slots at once,** so the survivors of its segments had no output. Without a free slot, victims now come from the pages that stay.
 - **Evictions for writers can precede all remote compaction.** Under ASan, writers kept the local balance negative, so a release never got leased slots: a drain returned

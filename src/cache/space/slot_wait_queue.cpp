@@ -108,7 +108,7 @@ MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceSnapshot& snapshot) {
 WaitDecision SlotWaitQueue::decide_wait(const SpaceSnapshot& snapshot, bool is_full) {
   std::unique_lock lock(mutex_);
   clean_count_ = snapshot.clean_count;
-  advance_clocks(snapshot);
+  advance_clocks(snapshot, is_full);
   const uint64_t segment_count = snapshot.log.client_segment_count -
                                  std::exchange(client_segment_count_, snapshot.log.client_segment_count);
   record_progress(snapshot, segment_count);
@@ -143,7 +143,7 @@ WaitDecision SlotWaitQueue::decide_wait(const SpaceSnapshot& snapshot, bool is_f
 }
 
 // The time since the previous step belongs to the state that this step found.
-void SlotWaitQueue::advance_clocks(const SpaceSnapshot& snapshot) {
+void SlotWaitQueue::advance_clocks(const SpaceSnapshot& snapshot, bool is_full) {
   const Duration elapsed = snapshot.now - std::exchange(step_time_, snapshot.now);
   const Duration counted = std::min(elapsed, kSchedulingDelay);
   const Duration wait = std::ranges::any_of(lanes_, &Lane::was_blocked) ? counted : Duration();
@@ -163,8 +163,9 @@ void SlotWaitQueue::advance_clocks(const SpaceSnapshot& snapshot) {
       2 * (snapshot.staged_count + snapshot.upload_count) >= snapshot.max_staged_count;
   for (const WriterKind kind : {WriterKind::kFill, WriterKind::kOther}) {
     Lane& lane = get_lane(kind);
-    if (lane.was_blocked && (awaits_transfer || kind == WriterKind::kFill) && awaits_network_ &&
-        lane.allowance > Duration()) {
+    // A fill that evicts in place of that wait gains nothing, unless the tenant evicts in any case.
+    const bool is_charged = awaits_transfer || (kind == WriterKind::kFill && is_full);
+    if (lane.was_blocked && is_charged && awaits_network_ && lane.allowance > Duration()) {
       lane.allowance = lane.allowance > counted ? lane.allowance - counted : -kSchedulingDelay;
     } else if (!lane.has_opened_segment) {
       lane.allowance = std::min(lane.allowance + (elapsed / kWaitShareDivisor), kMaxWriterWait);

@@ -71,7 +71,7 @@ class SlotWaitQueue {
   uint32_t count_retained_slots(const Lane& lane) const;
   bool is_blocked(const Lane& lane, const LogStatus& log) const;
   void record_progress(const SpaceSnapshot& snapshot, uint64_t segment_count);
-  void advance_clocks(const SpaceSnapshot& snapshot);
+  void advance_clocks(const SpaceSnapshot& snapshot, bool is_full);
   bool needs_eviction(WriterKind kind, const SpaceSnapshot& snapshot);
 
   ItemStore& store_;
