@@ -32,6 +32,7 @@ add_subdirectory(market/curve)
 add_subdirectory(market/valuation)
 add_subdirectory(memory)
 add_subdirectory(protocol)
+add_subdirectory(serialization)
 add_subdirectory(server)
 add_subdirectory(transport)
 

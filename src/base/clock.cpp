@@ -11,12 +11,16 @@ Duration get_time_since_boot() noexcept {
   return to_duration(time);
 }
 
-const Duration kBootUnixTime = std::chrono::system_clock::now().time_since_epoch() - get_time_since_boot();
+Duration boot_unix_time = std::chrono::system_clock::now().time_since_epoch() - get_time_since_boot();
 
 }  // namespace
 
 UnixSeconds get_unix_time() {
-  return static_cast<UnixSeconds>((kBootUnixTime + get_time_since_boot()) / std::chrono::seconds(1));
+  return static_cast<UnixSeconds>((boot_unix_time + get_time_since_boot()) / std::chrono::seconds(1));
 }
+
+Duration get_unix_clock_offset() { return boot_unix_time; }
+
+void set_unix_clock_offset(Duration offset) { boot_unix_time = offset; }
 
 }  // namespace memtide

@@ -9,7 +9,7 @@ namespace memtide {
 namespace {
 
 // Populating holds the address space's lock, which every mmap of the process waits for.
-constexpr uint64_t kChunkBytes = 2 * kMiB;
+constexpr uint64_t kChunkBytes = kHugePageBytes;
 
 }  // namespace
 
@@ -49,7 +49,8 @@ void ArenaPopulator::populate_pending_pages(const std::stop_token& stop) {
   while (!stop.stop_requested() && next_page_ < pending_pages_.size()) {
     const PageIndex first_page = next_page_;
     uint32_t page_count = 0;
-    for (; page_count < chunk_pages && next_page_ < pending_pages_.size() && pending_pages_[next_page_];
+    const uint64_t max_page_count = chunk_pages - (first_page % chunk_pages);  // To the end of a huge page.
+    for (; page_count < max_page_count && next_page_ < pending_pages_.size() && pending_pages_[next_page_];
          ++page_count) {
       pending_pages_[next_page_++] = false;
     }

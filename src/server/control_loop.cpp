@@ -20,6 +20,12 @@ uint32_t get_max_page_count(const Config& config) {
   return config.to_pages(get_max_pool_bytes(config, read_memory_limits()));
 }
 
+PageArena create_arena(const Config& config) {
+  const uint32_t page_count = get_max_page_count(config);
+  return {config.node.page_bytes, page_count,
+          ArenaFile::create_shared(uint64_t{page_count} * config.node.page_bytes)};
+}
+
 TrackerOptions make_tracker_options(const Config& config, Incarnation incarnation) {
   return {.node = make_node_identity(config.node, incarnation),
           .max_page_count = get_max_page_count(config),
@@ -36,7 +42,7 @@ ControlLoop::ControlLoop(std::shared_ptr<const Config> config)
     : config_(std::move(config)),
       incarnation_(generate_secret()),
       start_time_(Clock::now()),
-      arena_(config_->node.page_bytes, get_max_page_count(*config_)),
+      arena_(create_arena(*config_)),
       tracker_(make_tracker_options(*config_, incarnation_), make_market_policy(generate_secret()),
                start_time_),
       control_plane_(tracker_, *this, start_time_),

@@ -34,7 +34,7 @@ def print_cost(label: str, server: Server, seconds: float) -> None:
     control_share, total_share = ((new - old) / seconds for new, old in zip(read_cpu_seconds(server), before))
     pool_bytes = server.get_status()["total_pages"] * PAGE_BYTES
     print(f"{label}: control thread {control_share:.2%} of a core, all threads {total_share:.2%}; "
-          f"{(server.get_resident_bytes('RssAnon') - pool_bytes) / MIB:.1f} MiB beyond the pool and "
+          f"{(server.get_resident_bytes() - pool_bytes) / MIB:.1f} MiB beyond the pool and "
           f"{server.get_resident_bytes('RssFile') / MIB:.1f} MiB of shared code; "
           f"load average {os.getloadavg()[0]:.0f}", flush=True)
 

@@ -36,6 +36,7 @@ def test_starts_under_a_data_limit_and_names_it_in_a_rejection(fleet):
 @pytest.mark.skipif(not Path("/sys/kernel/mm/transparent_hugepage").exists(), reason="the kernel has no huge pages")
 def test_discarded_pages_are_not_refilled_as_huge_pages(fleet):
     server = fleet.add_server("a", make_tenant("shop", "64MiB"))
+    server.command_prefix = ["prlimit", f"--fsize={16 * MIB}"]  # The pool is then anonymous memory.
     fleet.start()
     server.config["tenant"][0]["size"] = "33MiB"
     server.reload()

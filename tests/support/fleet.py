@@ -145,10 +145,10 @@ class Server:
         assert exit_code is None or (self._is_exit_expected and exit_code in (0, -signal.SIGKILL)), (
             f"{self.name} exited with {exit_code}:\n{log[-4000:]}")
 
-    def get_resident_bytes(self, field: str = "RssAnon") -> int:
-        """`field` is one of /proc/PID/status."""
+    def get_resident_bytes(self, field: str | None = None) -> int:
+        """`field` is one of /proc/PID/status. The default is the heap and the pool, without the program's files."""
         assert self.process is not None
-        return get_memory_bytes(self.process.pid, field)
+        return sum(get_memory_bytes(self.process.pid, name) for name in ([field] if field else ["RssAnon", "RssShmem"]))
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")

@@ -1,0 +1,344 @@
+// Maps the members of C++ objects to Protobuf's wire format, for the state that one program hands to another.
+//
+// A class lists its members once, for both directions:
+//
+//   void visit_state(auto& visit) { visit(first_, second_); }
+//
+// The position in that list is the field number, so the list is append-only: `visit.kRemovedField` takes the
+// position of a deleted member. A reader skips unknown fields, and leaves the members of absent ones
+// unchanged. If the class has finish_restore(), the reader calls it afterwards, to rebuild derived members.
+// It may throw StateError. Enumerators keep their values.
+//
+// Numbers, enumerations and times are varints or doubles. Strings and Protobuf messages are bytes. Everything
+// else is a group, whose elements are field 1, and the values of a map field 2.
+#pragma once
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include <atomic>
+#include <bit>
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <sstream>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "base/result.h"
+
+namespace memtide {
+
+// A state is malformed or inconsistent.
+class StateError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+template <typename... Args>
+void require_state(bool condition, fmt::format_string<Args...> format, Args&&... args) {
+  if (!condition) [[unlikely]] {
+    throw StateError(fmt::format(format, std::forward<Args>(args)...));
+  }
+}
+
+namespace state_codec {
+
+enum class WireType : uint8_t { kVarint, kFixed64, kBytes, kStartGroup, kEndGroup };
+
+constexpr uint32_t make_tag(uint32_t number, WireType type) {
+  return (number << 3) | static_cast<uint32_t>(type);
+}
+
+struct RemovedField {};
+
+template <typename Container, typename Factory>
+struct ConstructedContainer {
+  Container& container;
+  Factory make_element;
+};
+
+template <typename T, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Args>
+inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
+
+template <typename T>
+concept Text = std::same_as<T, std::string> || std::same_as<T, std::string_view>;
+template <typename T>
+concept Message = requires(const T& value) { value.SerializeAsString(); };
+template <typename T>
+concept RandomEngine = requires(T& value) { value.discard(1); };
+template <typename T>
+concept Nullable = kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>;
+template <typename T>
+concept Map = requires { typename T::mapped_type; };
+
+// What visit_state can use besides the call operator.
+struct Visitor {
+  static constexpr RemovedField kRemovedField{};
+
+  // For a map whose values have no default constructor. The reader fills the result of `make_element()`.
+  template <Map Container, typename Factory>
+  static ConstructedContainer<Container, Factory> construct_values(Container& map, Factory make_element) {
+    return {map, std::move(make_element)};
+  }
+};
+
+}  // namespace state_codec
+
+class StateWriter : public state_codec::Visitor {
+ public:
+  static constexpr bool kIsReader = false;
+
+  template <typename... Fields>
+  void operator()(const Fields&... fields) {
+    uint32_t number = 0;
+    (write_field(++number, fields), ...);
+  }
+
+  std::string take_bytes();
+
+ private:
+  using WireType = state_codec::WireType;
+
+  template <typename T>
+  void write_field(uint32_t number, const T& value) {
+    using namespace state_codec;
+    if constexpr (std::same_as<T, RemovedField>) {
+      return;
+    } else if constexpr (std::is_floating_point_v<T>) {
+      write_double(number, value);
+    } else if constexpr (std::is_signed_v<T>) {  // ZigZag encoding.
+      write_varint(number, (static_cast<uint64_t>(value) << 1) ^ (value < 0 ? UINT64_MAX : 0));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      write_varint(number, value);
+    } else if constexpr (std::is_enum_v<T>) {
+      write_field(number, static_cast<std::underlying_type_t<T>>(value));
+    } else if constexpr (kIsInstance<T, std::atomic>) {
+      write_field(number, value.load(std::memory_order_relaxed));
+    } else if constexpr (kIsInstance<T, std::chrono::time_point>) {
+      write_field(number, value.time_since_epoch());
+    } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+      write_field(number, value.count());
+    } else if constexpr (kIsInstance<T, ConstructedContainer>) {
+      write_field(number, value.container);
+    } else if constexpr (Text<T>) {
+      write_bytes(number, value);
+    } else if constexpr (Message<T>) {
+      write_bytes(number, value.SerializeAsString());
+    } else if constexpr (RandomEngine<T>) {
+      write_bytes(number, (std::ostringstream() << value).view());
+    } else {
+      append_varint(make_tag(number, WireType::kStartGroup));
+      write_group(value);
+      append_varint(make_tag(number, WireType::kEndGroup));
+    }
+  }
+
+  template <typename T>
+  void write_group(const T& value) {
+    if constexpr (state_codec::Nullable<T>) {
+      if (value) (*this)(*value);
+    } else if constexpr (state_codec::kIsInstance<T, std::pair>) {
+      (*this)(value.first, value.second);
+    } else if constexpr (state_codec::Map<T>) {
+      for (const auto& [key, element] : value) (*this)(key, element);
+    } else if constexpr (requires { value.begin(); }) {
+      for (const auto& element : value) (*this)(element);
+    } else {
+      const_cast<T&>(value).visit_state(*this);  // The writer only reads the members.
+    }
+  }
+
+  void append_varint(uint64_t value) {
+    constexpr size_t kMaxVarintBytes = 10;
+    uint8_t* position = reserve_bytes(kMaxVarintBytes);
+    size_ += google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value, position) - position;
+  }
+  void write_varint(uint32_t number, uint64_t value) {
+    append_varint(make_tag(number, WireType::kVarint));
+    append_varint(value);
+  }
+  void write_double(uint32_t number, double value);
+  void write_bytes(uint32_t number, std::string_view bytes);
+  uint8_t* reserve_bytes(size_t byte_count) {
+    if (bytes_.size() - size_ < byte_count) grow_buffer(byte_count);
+    return reinterpret_cast<uint8_t*>(bytes_.data()) + size_;
+  }
+  void grow_buffer(size_t byte_count);
+
+  std::string bytes_;
+  size_t size_ = 0;  // The rest of `bytes_` is unused.
+};
+
+// Throws StateError. A std::string_view that it reads points into its input.
+class StateReader : public state_codec::Visitor {
+ public:
+  static constexpr bool kIsReader = true;
+
+  explicit StateReader(std::string_view bytes);
+
+  template <typename... Fields>
+  void operator()(Fields&&... fields) {
+    uint32_t number = 0;
+    ((seek_field(++number) ? read_field(fields) : void()), ...);
+  }
+
+  // Skips the remaining fields, and checks that the input ends after them.
+  void finish_input();
+
+ private:
+  using WireType = state_codec::WireType;
+
+  template <typename T>
+  void read_field(T& value) {
+    using namespace state_codec;
+    if constexpr (std::same_as<T, const RemovedField>) {
+      skip_field();
+    } else if constexpr (std::is_floating_point_v<T>) {
+      value = static_cast<T>(read_double());
+    } else if constexpr (std::is_signed_v<T>) {
+      const uint64_t bits = read_varint(std::numeric_limits<std::make_unsigned_t<T>>::max());
+      value = static_cast<T>((bits >> 1) ^ -(bits & 1));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      value = static_cast<T>(read_varint(std::numeric_limits<T>::max()));
+    } else if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(read_value<std::underlying_type_t<T>>());
+    } else if constexpr (kIsInstance<T, std::atomic>) {
+      value.store(read_value<typename T::value_type>(), std::memory_order_relaxed);
+    } else if constexpr (kIsInstance<T, std::chrono::time_point>) {
+      value = T(read_value<typename T::duration>());
+    } else if constexpr (kIsInstance<T, std::chrono::duration>) {
+      value = T(read_value<typename T::rep>());
+    } else if constexpr (Text<T>) {
+      value = read_bytes();
+    } else if constexpr (Message<T>) {
+      check_input(value.ParseFromString(read_value<std::string>()), "a malformed message");
+    } else if constexpr (RandomEngine<T>) {
+      check_input(!(std::istringstream(read_value<std::string>()) >> value).fail(), "a malformed engine");
+    } else {
+      const uint32_t number = tag_ >> 3;
+      check_type(WireType::kStartGroup);
+      read_tag();
+      read_group(value);
+      finish_group(number);
+    }
+  }
+
+  template <typename T>
+  T read_value() {
+    T value{};
+    read_field(value);
+    return value;
+  }
+
+  template <typename T>
+  void read_group(T& value) {
+    using namespace state_codec;
+    if constexpr (kIsInstance<T, std::optional>) {
+      value = seek_field(1) ? T(read_value<typename T::value_type>()) : T();
+    } else if constexpr (kIsInstance<T, std::shared_ptr>) {
+      using Element = std::remove_const_t<typename T::element_type>;
+      value = seek_field(1) ? std::make_shared<Element>(read_value<Element>()) : nullptr;
+    } else if constexpr (kIsInstance<T, std::pair>) {
+      (*this)(value.first, value.second);
+    } else if constexpr (kIsInstance<T, ConstructedContainer>) {
+      read_map(value.container, value.make_element);
+    } else if constexpr (Map<T>) {
+      read_map(value, [] { return typename T::mapped_type{}; });
+    } else if constexpr (requires { value.begin(); }) {
+      read_elements(value);
+    } else {
+      value.visit_state(*this);
+      if constexpr (requires { value.finish_restore(); }) value.finish_restore();
+    }
+  }
+
+  template <typename T>
+  void read_map(T& map, const auto& make_element) {
+    map.erase(map.begin(), map.end());
+    while (seek_field(1)) {
+      const auto [entry, is_new] = map.try_emplace(read_value<typename T::key_type>(), make_element());
+      check_input(is_new && seek_field(2), "a repeated key, or a key without a value");
+      read_field(entry->second);
+    }
+  }
+
+  // Elements beyond the size of an array are skipped.
+  template <typename T>
+  void read_elements(T& container) {
+    if constexpr (requires { container.clear(); }) {
+      container.clear();
+      while (seek_field(1)) container.insert(container.end(), read_value<typename T::value_type>());
+    } else {
+      for (auto& element : container) (*this)(element);
+    }
+  }
+
+  bool seek_field(uint32_t number) const {
+    return tag_ >> 3 == number && static_cast<WireType>(tag_ % 8) != WireType::kEndGroup;
+  }
+  void read_tag() { tag_ = input_.ReadTagNoLastTag(); }
+  void check_input(bool condition, const char* problem) const {
+    if (!condition) [[unlikely]] {
+      throw_error(problem);
+    }
+  }
+  [[noreturn]] void throw_error(const char* problem) const;
+  void check_type(WireType type) const {
+    check_input(static_cast<WireType>(tag_ % 8) == type, "a field of another type");
+  }
+  uint64_t read_varint(uint64_t max_value) {
+    check_type(WireType::kVarint);
+    uint64_t value = 0;
+    check_input(input_.ReadVarint64(&value) && value <= max_value, "a truncated or too large number");
+    read_tag();
+    return value;
+  }
+  double read_double();
+  std::string_view read_bytes();
+  void skip_field();
+  void finish_group(uint32_t number) {
+    while (tag_ != make_tag(number, WireType::kEndGroup)) skip_field();
+    read_tag();
+  }
+
+  const std::string_view bytes_;
+  google::protobuf::io::CodedInputStream input_;
+  uint32_t tag_ = 0;  // Of the next field. 0 at the end of the input.
+};
+
+// `objects` become the fields 1, 2 and so on.
+std::string encode_state(const auto&... objects) {
+  StateWriter writer;
+  writer(objects...);
+  return writer.take_bytes();
+}
+
+// Throws StateError, after which `objects` may have changed in part.
+void read_state(std::string_view bytes, auto&&... objects) {
+  StateReader reader(bytes);
+  reader(objects...);
+  reader.finish_input();
+}
+
+// Returns the message of an exception of `function`.
+Result<> catch_state_error(const auto& function) {
+  try {
+    function();
+    return {};
+  } catch (const std::exception& error) {
+    return make_error("{}", error.what());
+  }
+}
+
+// As read_state, with the error as a result.
+Result<> decode_state(std::string_view bytes, auto&&... objects) {
+  return catch_state_error([&] { read_state(bytes, objects...); });
+}
+
+}  // namespace memtide

@@ -1,0 +1,1 @@
+memtide_add_test(serialization SOURCES state_codec_test.cpp DEPENDS memtide_serialization)
