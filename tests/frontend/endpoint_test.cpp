@@ -2,16 +2,17 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <deque>
 #include <future>
 #include <thread>
 
 #include "tests/frontend/endpoint_fixture.h"
 #include "tests/frontend/tcp_client.h"
+#include "tests/support/accept_faults.h"
 #include "tests/support/wait_until.h"
 
 namespace memtide {
@@ -558,23 +559,9 @@ TEST_F(EndpointTest, ConnectionsAboveTheLimitAreRefused) {
 }
 
 TEST_F(EndpointTest, AcceptsAgainAfterDescriptorsRanOut) {
-  // UBSan opens a pipe for its first check of each dynamic type, so use a connection and a timer first. The
-  // worker has finished closing the first connection once it has closed a second one.
-  for (int count = 0; count < 2; ++count) EXPECT_EQ(TcpClient(port_).send_request("quit\r\n"), "");
-  boost::asio::io_context context;
-  boost::asio::steady_timer timer(context, milliseconds(1));
-  timer.async_wait([](const boost::system::error_code&) {});
-  context.run();
-  const TcpClient client;
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit exhausted{.rlim_cur = 0, .rlim_max = limit.rlim_max};
-  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
-  const bool is_connected = client.connect_to_port(port_);
-  std::this_thread::sleep_for(milliseconds(50));
-  setrlimit(RLIMIT_NOFILE, &limit);
-  ASSERT_TRUE(is_connected);
-  EXPECT_EQ(client.send_request("mn\r\n"), "MN\r\n");
+  inject_accept_failures(EMFILE, 3);
+  EXPECT_EQ(TcpClient(port_).send_request("mn\r\n"), "MN\r\n");
+  EXPECT_EQ(count_pending_accept_failures(), 0);
 }
 
 TEST_F(EndpointTest, AllowListAppliesToNewAndOpenConnections) {
