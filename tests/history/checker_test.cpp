@@ -479,6 +479,14 @@ TEST(KeyChecker, AnInvalidatedItemIsStaleAndHasOneWinner) {
       start_with(kFirst).add_next({kInvalidate, kAbsent}).add_next(make_hit(kFirst)).is_linearizable());
 }
 
+TEST(KeyChecker, AnOutageExplainsNoLossAfterAnInvalidation) {
+  EXPECT_EQ(start_with(kFirst)
+                .add_next({.command = kInvalidate, .reply = kOk, .allows_outage = true})
+                .add_next({kTouch, kAbsent})
+                .count_anomalies(),
+            AnomalyCounts{.lost_items = 1});
+}
+
 TEST(KeyChecker, AFillWithATokenFromBeforeAnInvalidationIsRefusedOrStale) {
   const History history = start_with(kFirst).add_next(make_gets(kFirst, 7)).add_next({kInvalidate, kOk});
   EXPECT_TRUE(History(history).add_next(make_cas(kSecond, kExists)).is_linearizable());

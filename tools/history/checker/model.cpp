@@ -203,9 +203,6 @@ Transitions apply_reply(const ItemState& state, const Operation& operation) {
     transitions.push_back(command == Command::kAdd ? apply_absence(state, operation, *next)
                                                    : Transition{*next, is_write});
   }
-  // Without that record, `md I` removes the item.
-  if (command == Command::kInvalidate && operation.allows_outage && is_visible(state, operation))
-    transitions.push_back({.is_write = true, .anomalies = {.invalidated_items = 1}});
   if (const std::optional<ItemState> next = apply_vivification(operation)) {
     transitions.push_back(apply_absence(state, operation, *next));
     transitions.back().is_write = operation.vivifies;
