@@ -222,6 +222,7 @@ class RandomTrader {
 // After the faults end, every requested page is released, and a flush leaves no entry, byte or page behind.
 void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   harness.get_network().set_faults({});
+  harness.run_maintenance_step();  // A failed transfer delays the next ones from the step that finds it.
   harness.advance_time(std::chrono::seconds(10));
   for (const Incarnation lender : {1, 2}) {
     harness.get_lender(lender).set_suspect(false);

@@ -267,9 +267,8 @@ MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& loc
         return MaintenanceStatus::kWorking;
       }
       if (jobs_.empty()) inspector_.clear_idle_garbage();
-      if (snapshot.release_count > 0 &&
-          snapshot.log.job_slot_count > store_.get_log().get_status().job_slot_count)
-        return MaintenanceStatus::kWorking;  // The PageReleaser may have lacked those slots.
+      if (snapshot.log.job_slot_count > store_.get_log().get_status().job_slot_count)
+        return MaintenanceStatus::kWorking;  // The PageReleaser or a writer may have lacked those slots.
       // The end of a transfer requests maintenance, but neither a timeout nor a grace period does.
       const bool is_polling = snapshot.is_writer_waiting || snapshot.log.has_deferred_work ||
                               store_.get_chains().has_deferred_chains();
