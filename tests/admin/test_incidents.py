@@ -10,11 +10,6 @@ from support.processes import wait_until
 from support.text_connection import TextConnection, format_store
 
 
-def get_counts_by_cause(server, metric, tenant):
-    pattern = rf'memtide_{metric}_total{{tenant="{tenant}",cause="(\w+)"}} (\S+)'
-    return {cause: float(count) for cause, count in re.findall(pattern, server.send_request("/metrics")[1])}
-
-
 def wait_for_status(server, pattern, send_requests):
     def is_shown():
         send_requests()
@@ -74,25 +69,25 @@ def test_status_names_the_cause_of_lost_items(remote_tenant, cause):
     wait_for_status(server, rf"^shop .* {cause} \d+% ", lambda: client.get_many(items))
 
     def is_balanced():
-        removals = get_counts_by_cause(server, "tenant_removed_items", "shop")
+        removals = server.get_counts_by_cause("tenant_removed_items_total", "shop")
         stored_count = server.get_metric("tenant_stored_items_total", "shop")
         return (removals[cause] > len(items) / 2
                 and stored_count - sum(removals.values()) == server.get_metric("tenant_items", "shop"))
 
     wait_until(is_balanced, "stored less removed items to equal the item count")
-    misses = get_counts_by_cause(server, "tenant_misses_by_cause", "shop")
+    misses = server.get_counts_by_cause("tenant_misses_by_cause_total", "shop")
     assert sum(misses.values()) == server.get_metric("tenant_misses_total", "shop")
     assert TextConnection(remote_tenant.endpoint).get_statistic(f"memtide_misses_{cause}") == misses[cause]
 
 
 def test_status_names_a_slow_lender(remote_tenant):
     server = remote_tenant.server
-    keys = list(remote_tenant.store_remote_items())
-    client = server.connect("shop")
+    keys = [key.encode() for key in remote_tenant.store_remote_items()]
+    client = TextConnection(remote_tenant.endpoint)
 
     def is_slow():
         for _ in range(10):
-            client.get_many(keys[::5])
+            client.peek_values(keys[::5])
         status = server.get_status()
         return min(status["tenants"][0]["p99_seconds"] or 0, status["borrowed"][0]["read_p99_seconds"] or 0) > 0.03
 
@@ -101,6 +96,7 @@ def test_status_names_a_slow_lender(remote_tenant):
         output = server.run_command("top", "-n", 1).stdout
     assert re.search(r"Lenders:  the slowest is shop-lender, with a p99 of [\d.]+ m?s for reads from shop-home", output)
     assert server.get_metric('lender_read_duration_seconds_count{lender="shop-lender"}') > 0
+    assert any([client.get_value(key) for key in keys[::5]])  # Only these count as hits.
     local_count, remote_count = (
         server.get_metric(f'tenant_request_duration_seconds_count{{tenant="shop",tier="{tier}"}}')
         for tier in ("local", "remote"))

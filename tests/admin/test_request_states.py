@@ -51,9 +51,11 @@ def test_a_client_that_does_not_read_is_the_largest_wait_of_its_tenant_only(flee
 def test_a_slow_lender_shows_as_remote_reads_and_peer_bytes(remote_tenant):
     server = remote_tenant.server
     items = remote_tenant.store_remote_items()
-    client = server.connect("shop")
+    keys = [key.encode() for key in items][::5]
+    client = TextConnection(remote_tenant.endpoint)
     with pause_repeatedly(remote_tenant.lender, pause_seconds=0.1, run_seconds=0.01):
-        wait_for_largest_wait(server, "remote_read", lambda: [client.get_many(list(items)[::5]) for _ in range(10)])
+        wait_for_largest_wait(server, "remote_read", lambda: [client.peek_values(keys) for _ in range(10)])
+    assert any([client.get_value(key) for key in keys])  # Only these count as hits.
     value_bytes = min(map(len, items.values()))
     remote_hit_count = remote_tenant.get_remote_hit_count()
     received_bytes = get_tenant_metric(server, "network_bytes_total", link="peer", direction="received")

@@ -5,9 +5,10 @@ and each item earns the same hits. The share of the hits that is kept is the sha
 """
 
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from faults.history_run import HistoryRun
 from support.fleet import Server
@@ -18,6 +19,9 @@ from support.processes import wait_until
 class Retention:
     remote_items_per_page: float = 0
     extra_misses: int = 0
+    # The borrowers' own counts, which explain extra_misses.
+    misses_by_cause: Counter[str] = field(default_factory=Counter)
+    removals_by_cause: Counter[str] = field(default_factory=Counter)
 
     def get_kept_share(self, recalled_pages: int) -> float:
         return 1 - self.extra_misses / (recalled_pages * self.remote_items_per_page)
@@ -34,13 +38,22 @@ def wait_until_no_misses(history: HistoryRun, key_count: int) -> float:
     return wait_until(measure_quiet_window, "the misses to end")[0]
 
 
+def count_by_cause(borrowers: list[Server], metric: str) -> Counter[str]:
+    return sum((server.get_counts_by_cause(metric, server.config["tenant"][0]["name"]) for server in borrowers),
+               Counter())
+
+
 @contextmanager
 def measure_retention(history: HistoryRun, key_count: int, borrowers: list[Server]) -> Iterator[Retention]:
     """`history` reads `key_count` keys in all, from the first tenant of each server in `borrowers`."""
     remote_share = wait_until_no_misses(history, key_count)
     remote_pages = sum(server.get_status()["tenants"][0]["remote_pages"] for server in borrowers)
     retention = Retention(remote_items_per_page=key_count * remote_share / remote_pages)
+    metrics = ("tenant_misses_by_cause_total", "tenant_removed_items_total")
+    initial_counts = {metric: count_by_cause(borrowers, metric) for metric in metrics}
     start_time = time.monotonic()
     yield retention
     wait_until_no_misses(history, key_count)
+    retention.misses_by_cause, retention.removals_by_cause = (
+        count_by_cause(borrowers, metric) - initial_counts[metric] for metric in metrics)
     retention.extra_misses = history.get_window(start_time).counts["misses"]

@@ -13,8 +13,9 @@ APPEND_BYTES = 4096  # The largest value can grow by this much.
 class RacingFleet(FaultFleet):
     """Three tenants need about ten times their size, and any two of the three lenders can supply that."""
 
-    def __init__(self, directory: Path, lease_term_seconds: float, page_bytes: int = 32 * 1024) -> None:
-        super().__init__(directory, page_bytes, lease_term=f"{lease_term_seconds}s")
+    def __init__(self, directory: Path, lease_term_seconds: float, page_bytes: int = 32 * 1024,
+                 **trading: object) -> None:
+        super().__init__(directory, page_bytes, lease_term=f"{lease_term_seconds}s", **trading)
         value_limit = {"max_value_size": self.format_pages(MAX_VALUE_PAGES)}
         self.borrowers = [self.add_proxied_server(*(self.make_tenant(name, 40, 24) | value_limit for name in names))
                           for names in (["carts", "search"], ["carts"])]

@@ -7,6 +7,8 @@ from faults.racing_fleet import KEY_COUNT, RacingFleet
 from support.processes import wait_until
 
 MIN_KEPT_SHARE = 0.9
+# Every miss counts against the maintenance, so a server that waits for a CPU must not cause one.
+READ_TIMEOUT = "10s"
 # Uniform gets need about ln(1000) passes over the keys until under 0.1% miss. Each pass has its own timeout.
 WARMUP_PASS_COUNT = 6
 # The other borrowers' 40 pages, and 16 for the directories of KEY_COUNT remote items. measure_retention requires that
@@ -43,7 +45,7 @@ def drain_and_restart(fleet, server):
 
 def check_retention(event, retention, page_count):
     kept_share = retention.get_kept_share(page_count)
-    print(f"{event}: {kept_share:.2%} of the hits of {page_count} pages kept, {retention.extra_misses} extra misses")
+    print(f"{event}: {kept_share:.2%} of the hits of {page_count} pages kept, {retention}")
     assert kept_share >= MIN_KEPT_SHARE
 
 
@@ -52,7 +54,7 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
     for path in key_paths:
         path.touch(mode=0o600)
         path.write_text(path.stem * 16)
-    with RacingFleet(tmp_path, lease_term_seconds=5) as fleet:
+    with RacingFleet(tmp_path, lease_term_seconds=5, read_timeout=READ_TIMEOUT) as fleet:
         for server in fleet.servers:
             configure_keys(server, key_paths[:1])
         fleet.proxy.replace_keys([path.read_text() for path in key_paths])
@@ -79,7 +81,7 @@ def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
 def test_drain_of_the_only_lender_is_replaced_before_any_eviction(tmp_path):
     """The tenant has no misses and does not grow, so it would not open a remote tier if it had none."""
     key_count = 10_000
-    with FaultFleet(tmp_path, page_bytes=32 * 1024, read_timeout="1s") as fleet:
+    with FaultFleet(tmp_path, page_bytes=32 * 1024, read_timeout=READ_TIMEOUT) as fleet:
         borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 40, 40))
         lender, spare = (fleet.add_proxied_server(fleet.make_tenant("idle", 900, 100)) for _ in range(2))
         fleet.start()

@@ -9,9 +9,11 @@
 import http.client
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -186,6 +188,12 @@ class Server:
         series = f"memtide_{name}" + ("" if tenant is None else f'{{tenant="{tenant}"}}')
         samples = dict(line.rsplit(" ", 1) for line in self.send_request("/metrics")[1].splitlines())
         return float(samples[series])
+
+    def get_counts_by_cause(self, name: str, tenant: str) -> Counter[str]:
+        """Returns the nonzero samples memtide_`name` of `tenant`, by their label `cause`."""
+        pattern = rf'memtide_{name}{{tenant="{tenant}",cause="(\w+)"}} (\S+)'
+        samples = re.findall(pattern, self.send_request("/metrics")[1])
+        return +Counter({cause: int(float(count)) for cause, count in samples})
 
     def get_endpoint(self, tenant: str) -> tuple[str, int]:
         return split_address(self.get_tenant_config(tenant)["listen"])

@@ -56,9 +56,22 @@ class TextConnection:
         self.send_bytes(request)
         return self.read_line()
 
-    def get_value(self, key: bytes) -> bytes | None:
-        line = self.send_request(b"mg %s v\r\n" % key)
+    def read_meta_value(self) -> bytes | None:
+        """Reads the reply to `mg v`."""
+        line = self.read_line()
         return None if line == b"EN" else self.read_value(int(line.split()[1]))
+
+    def get_value(self, key: bytes) -> bytes | None:
+        self.send_bytes(b"mg %s v\r\n" % key)
+        return self.read_meta_value()
+
+    def peek_value(self, key: bytes) -> bytes | None:
+        return self.peek_values([key])[0]
+
+    def peek_values(self, keys: list[bytes]) -> list[bytes | None]:
+        """Records no access and no hit, so remote items stay remote however often they are read."""
+        self.send_bytes(b"".join(b"mg %s v u\r\n" % key for key in keys))
+        return [self.read_meta_value() for _ in keys]
 
     def get_statistic(self, name: str) -> int:
         self.send_bytes(b"stats\r\n")
