@@ -75,6 +75,30 @@ uint64_t Cache::drop_remote_pages(Incarnation lender, std::span<const PageIndex>
   return item_count;
 }
 
+void Cache::add_replica_pages(std::span<const RemotePage> pages) {
+  space_->get_remote_tier().add_replica_pages(pages);
+  store_->get_options().callbacks.request_maintenance();
+}
+
+std::vector<RemotePage> Cache::list_replica_pages(Incarnation first_lender, uint32_t max_count) const {
+  return space_->get_remote_tier().list_replica_pages(first_lender, max_count);
+}
+
+void Cache::promote_replica_pages(std::span<const RemotePage> pages) {
+  space_->get_remote_tier().promote_replica_pages(pages);
+  borrowed_metadata_->record_page_count(space_->get_remote_tier().get_status(TimePoint::min()).page_count);
+  store_->get_options().callbacks.request_maintenance();
+}
+
+void Cache::release_replica_pages(uint32_t page_count) {
+  space_->get_remote_tier().release_replica_pages(page_count);
+  store_->get_options().callbacks.request_maintenance();
+}
+
+ReplicaReport Cache::get_replica_report(TimePoint now) const {
+  return space_->get_replicator().get_report(now);
+}
+
 MaintenanceStatus Cache::run_maintenance(TimePoint now, UnixSeconds unix_now) {
   return space_->run_step(now, unix_now, [&] {
     if (std::exchange(lender_check_time_, unix_now) != unix_now && has_lender_waiter_.exchange(false))

@@ -67,6 +67,18 @@ class Cache {
   // The others, the cheapest to lose first: those whose segments have another copy, and then by deadline.
   std::vector<RemotePage> list_cold_remote_pages(uint32_t max_count_per_lender) const;
 
+  // A replica page mirrors one of the pages above, at a lender in another rack. It is no part of the tenant's
+  // capacity or of a release. drop_remote_pages takes it away, and return_remote_pages gives it up.
+  void add_replica_pages(std::span<const RemotePage> pages);
+  // The mirrors of the pages at `first_lender`, the most valuable first. With 0, the orphans: their first
+  // pages are gone, so they hold the only copies.
+  std::vector<RemotePage> list_replica_pages(Incarnation first_lender, uint32_t max_count) const;
+  // Makes them ordinary leased pages, and frees the slots that they mirror. Ignores unknown pages and leases.
+  void promote_replica_pages(std::span<const RemotePage> pages);
+  // Gives up that many at once: unused ones first, then the least valuable, and orphans last.
+  void release_replica_pages(uint32_t page_count);
+  ReplicaReport get_replica_report(TimePoint now) const;
+
   // Does one bounded step of eviction, demotion, page release or index maintenance. Call it after
   // request_maintenance, until it returns kIdle, and at least once a second.
   MaintenanceStatus run_maintenance(TimePoint now, UnixSeconds unix_now);

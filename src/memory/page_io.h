@@ -40,11 +40,16 @@ struct TransferBacklog {
 // One incarnation of a lending server. Owned by shared_ptr. Thread-safe.
 class Lender : public std::enable_shared_from_this<Lender> {
  public:
-  Lender(Incarnation incarnation, std::string address)
-      : incarnation_(incarnation), address_(std::move(address)) {}
+  // With an empty `rack`, the lender is in one of its own.
+  Lender(Incarnation incarnation, std::string address, std::string rack = {})
+      : incarnation_(incarnation), address_(std::move(address)), rack_(std::move(rack)) {}
 
   Incarnation get_incarnation() const { return incarnation_; }
   const std::string& get_address() const { return address_; }
+  const std::string& get_rack() const { return rack_; }
+  bool shares_rack(const Lender& other) const {
+    return incarnation_ == other.incarnation_ || (!rack_.empty() && rack_ == other.rack_);
+  }
 
   // For transfers. A stalled one already makes the lender unavailable, although items may still be read.
   LenderState get_state(TimePoint now) const {
@@ -72,6 +77,12 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_throttled(TimePoint now) const { return now < throttle_end_time_.load(std::memory_order_relaxed); }
   // Item reads fill the link, so no transfer should start.
   bool is_link_full(TimePoint now) const { return now < full_end_time_.load(std::memory_order_relaxed); }
+  // What an item read takes at present, or 0 if that is unknown. The transport sets it.
+  Duration get_expected_latency() const { return expected_latency_.load(std::memory_order_relaxed); }
+  // By more than the noise of the two estimates.
+  bool is_slower_than(const Lender& other) const {
+    return get_expected_latency() > (other.get_expected_latency() * 3 / 2) + std::chrono::microseconds(200);
+  }
   // The session has ended. A later one has a new Lender.
   bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
 
@@ -84,6 +95,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
     is_suspect_.store(is_suspect, std::memory_order_relaxed);
     if (!is_suspect) outage_wait_.end_period();
   }
+  void set_expected_latency(Duration latency) { expected_latency_.store(latency, std::memory_order_relaxed); }
   void set_silent(bool is_silent) { is_silent_.store(is_silent, std::memory_order_relaxed); }
   void set_crashed() {
     has_crashed_ = true;
@@ -105,6 +117,8 @@ class Lender : public std::enable_shared_from_this<Lender> {
  private:
   const Incarnation incarnation_;
   const std::string address_;
+  const std::string rack_;
+  std::atomic<Duration> expected_latency_{};
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
   std::atomic<TimePoint> lag_end_time_{TimePoint::min()};
   std::atomic<TimePoint> throttle_end_time_{TimePoint::min()};
@@ -124,8 +138,23 @@ struct RemotePage {
   LeaseGeneration generation = 0;
 };
 
+// Another page that has the bytes of a read, at the same offset.
+struct AlternativePage {
+  Lender* lender = nullptr;  // Null if there is none. Valid as PageRead::lender is.
+  PageIndex page = 0;
+  LeaseGeneration generation = 0;
+};
+
 // One read of part of a page.
 struct PageRead {
+  // The reader calls this to hedge or fail over. It then ignores the reply to its earlier request.
+  void switch_to_alternative() {
+    std::swap(lender, alternative.lender);
+    std::swap(page, alternative.page);
+    std::swap(generation, alternative.generation);
+    ++switch_count;
+  }
+
   Lender* lender = nullptr;  // Valid only during PageReader::start_reads.
   PageIndex page = 0;
   LeaseGeneration generation = 0;
@@ -141,6 +170,8 @@ struct PageRead {
   bool was_delayed = false;  // By an outage of the lender.
   // In which the lender was silent, without the pauses of the reader's thread. The maximum if not measured.
   Duration wait_time = Duration::max();
+  AlternativePage alternative;
+  uint8_t switch_count = 0;
 };
 
 // Reads items for one worker thread. Not thread-safe.

@@ -29,7 +29,8 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
                    .secret = generate_secret(),
                    .callbacks = std::move(callbacks),
                    .server_busy_count = resources.maintenance.get_busy_count(),
-                   .metadata_budget = resources.metadata_budget},
+                   .metadata_budget = resources.metadata_budget,
+                   .replication_budget = resources.replication_budget},
       resources.arena, resources.transfer, resources.start_time);
   has_started_ = true;
   managed_->request_maintenance();

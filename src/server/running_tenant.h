@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "config/resource_limits.h"
 #include "frontend/frontend.h"
 #include "server/control/managed_cache.h"
 #include "server/maintenance_pool.h"
@@ -21,6 +22,8 @@ struct TenantResources {
   uint32_t worker_count;
   TimePoint start_time;
   const std::shared_ptr<MetadataBudget>& metadata_budget;
+  std::shared_ptr<ReplicationBudget> replication_budget =
+      std::make_shared<ReplicationBudget>(count_available_cpus());
 };
 
 class RunningTenant {

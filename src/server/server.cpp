@@ -29,6 +29,10 @@ std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport)
       {"shed_reads", "Remote reads that were not sent because the link was full.", failed.shed_read_count},
       {"overdue_reads", "Remote reads that failed because the lender was silent past the deadline.",
        failed.overdue_read_count},
+      {"hedged_reads", "Remote reads that were repeated at another copy because the lender was late.",
+       failed.hedged_read_count},
+      {"failover_reads", "Remote reads that were repeated at another copy instead of failing.",
+       failed.failover_read_count},
   };
 }
 

@@ -178,6 +178,7 @@ class RandomTrader {
   void trade_once() {
     const Incarnation lender = 1 + (random_() % CacheHarness::kLenderCount);
     const uint32_t page_count = 1 + (random_() % 8);
+    if (has_replicas_) trade_replica_pages();
     switch (random_() % 8) {
       case 0:
         harness_.recall_pages(lender, page_count);
@@ -201,6 +202,7 @@ class RandomTrader {
     }
   }
 
+  void enable_replicas() { has_replicas_ = true; }
   uint32_t get_requested_count() const { return requested_count_; }
 
   void trade_local_pages() {
@@ -214,8 +216,25 @@ class RandomTrader {
   }
 
  private:
+  void trade_replica_pages() {
+    Cache& cache = harness_.get_cache();
+    const Incarnation lender = 1 + (random_() % CacheHarness::kLenderCount);
+    const uint32_t page_count = 1 + (random_() % 8);
+    harness_.advance_time(std::chrono::seconds(1));  // Segments that live for a moment get no replica.
+    switch (random_() % 8) {
+      case 0:
+        return cache.release_replica_pages(page_count);
+      case 1:
+        return cache.promote_replica_pages(cache.list_replica_pages(random_() % 2 * lender, page_count));
+      default:
+        if (cache.get_replica_report(harness_.get_time()).page_count < 64)
+          harness_.lease_replica_pages(lender, page_count);
+    }
+  }
+
   CacheHarness& harness_;
   std::mt19937_64 random_;
+  bool has_replicas_ = false;
   uint32_t requested_count_ = 0;
 };
 
@@ -224,6 +243,7 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   harness.get_network().set_faults({});
   harness.run_maintenance_step();  // A failed transfer delays the next ones from the step that finds it.
   harness.advance_time(std::chrono::seconds(10));
+  harness.get_cache().release_replica_pages(UINT32_MAX);
   for (const Incarnation lender : {1, 2}) {
     harness.get_lender(lender).set_suspect(false);
     harness.get_cache().release_remote_pages(lender, UINT32_MAX);
@@ -231,6 +251,7 @@ void expect_no_leak(CacheHarness& harness, const RandomTrader& trader) {
   harness.finish_maintenance();
   EXPECT_EQ(harness.get_released_local_count(), trader.get_requested_count());
   EXPECT_EQ(harness.get_usage().remote_pages, 0);
+  EXPECT_EQ(harness.count_leased_pages(1) + harness.count_leased_pages(2), 0);
   harness.restore_local_pages();
   TestClient(harness).flush_items();
   harness.finish_maintenance();
@@ -281,7 +302,8 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
 
 class ModelTest : public testing::TestWithParam<uint64_t> {};
 
-void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32_t key_count) {
+void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32_t key_count,
+                                 bool has_replicas = false) {
   CacheHarness harness({.local_pages = kLocalPages, .remote_pages = 48, .seed = seed});
   harness.get_network().set_faults(kFaults);
   Model model;
@@ -289,6 +311,7 @@ void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32
   for (uint64_t index = 0; index < 4; ++index) clients.emplace_back(harness, model, 0, (seed * 4) + index);
   for (RandomClient& client : clients) client.set_max_padding(max_padding_bytes);
   RandomTrader trader(harness, seed);
+  if (has_replicas) trader.enable_replicas();
   std::mt19937_64 random(seed);
   for (int step = 0; step < 30'000 && !testing::Test::HasFailure(); ++step) {
     clients[random() % clients.size()].run_step("key", key_count);
@@ -303,12 +326,19 @@ void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32
   EXPECT_GT(model.get_hit_count(), 5000);
   EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 500);
   EXPECT_EQ(model.get_truncated_hit_count(), 0);
+  EXPECT_EQ(harness.get_cache().get_replica_report(harness.get_time()).written_bytes > kMiB, has_replicas);
   clients.clear();  // An unfinished batch can refer to a chain.
   expect_no_leak(harness, trader);
 }
 
 TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValue) {
   run_interleaved_connections(GetParam(), 6000, 4000);
+}
+
+TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValueWithReplicas) {
+  const bool has_chains = GetParam() % 2 == 0;
+  run_interleaved_connections(GetParam(), has_chains ? 15'000 : 6000, has_chains ? 2000 : 4000,
+                              /*has_replicas=*/true);
 }
 
 // With even seeds half of the values are chains, and otherwise a third.
@@ -332,6 +362,20 @@ TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {
         if (worker == 0 && step % 20 == 0) trader.trade_once();
       });
   EXPECT_GT(hit_count, 3000);
+  expect_no_leak(harness, trader);
+}
+
+TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValueWithReplicas) {
+  constexpr uint32_t kWorkerCount = 2;
+  CacheHarness harness(
+      {.local_pages = kLocalPages, .remote_pages = 48, .worker_count = kWorkerCount, .seed = GetParam()});
+  harness.get_network().set_faults(kFaults);
+  RandomTrader trader(harness, GetParam());
+  trader.enable_replicas();
+  const auto trade_pages = [&](uint32_t worker, RandomClient&, int step) {
+    if (worker == 0 && step % 20 == 0) trader.trade_once();
+  };
+  EXPECT_GT(run_workers(harness, kWorkerCount, GetParam(), trade_pages, /*step_count=*/3000), 500);
   expect_no_leak(harness, trader);
 }
 

@@ -9,6 +9,7 @@ memtide_add_test(transport
     messaging_test.cpp
     page_io_test.cpp
     page_request_processor_test.cpp
+    read_hedging_test.cpp
     redundant_connect_test.cpp
     retransmission_timeout_test.cpp
     test_peer.cpp

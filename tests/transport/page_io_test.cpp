@@ -224,6 +224,43 @@ TEST_F(PageIoTest, RequiredReadWaitsUntilTheLenderHasBeenSilentForTheWholeWait) 
   EXPECT_FALSE(lender_.handle->is_silent());
 }
 
+// The two copies differ, which shows whose reply is in the destination.
+TEST_F(PageIoTest, TheLateReplyToAHedgedReadIsDiscarded) {
+  get_settings().read_timeout = std::chrono::minutes(10);
+  const RemotePage replica = other_lender_.grant_page(9);
+  ASSERT_TRUE(borrower_.write_page(page_, "first"));
+  ASSERT_TRUE(borrower_.write_page(replica, "other"));
+  std::vector<PageRead> reads(20, make_required_read());  // They earn one hedge.
+  for (PageRead& read : reads) read.alternative = {replica.lender.get(), replica.page, replica.generation};
+  PageRead read = reads.front();
+  for (PageRead& earlier : reads) earlier.switch_to_alternative();
+  borrower_.read_items(reads);
+  bytes_ = "?????";
+  {
+    const LoopPause pause(lender_.peer->get_control_loop());
+    borrower_.read_items({&read, 1});
+  }
+  EXPECT_TRUE(read.has_succeeded);
+  EXPECT_EQ(borrower_.read_item(page_, 0, 5), "first");  // Its reply follows the late one.
+  EXPECT_EQ(bytes_, "other");
+  EXPECT_EQ(borrower_.get_transport().get_borrower_counters().hedged_read_count, 1);
+}
+
+TEST_F(PageIoTest, AllReadsFailOverFromALenderThatIsGone) {
+  get_settings().read_timeout = std::chrono::minutes(10);
+  const RemotePage replica = other_lender_.grant_page(9);
+  ASSERT_TRUE(borrower_.write_page(replica, "other"));
+  lender_.peer.reset();
+  std::vector<PageRead> reads(100, make_required_read());
+  for (size_t index = 0; index < reads.size(); ++index) {
+    reads[index].is_required = index % 2 == 0;
+    reads[index].alternative = {replica.lender.get(), replica.page, replica.generation};
+  }
+  borrower_.read_items(reads);
+  EXPECT_TRUE(std::ranges::all_of(reads, &PageRead::has_succeeded));
+  EXPECT_EQ(bytes_, "other");
+}
+
 TEST_F(PageIoTest, WaitForOneLenderFindsOtherSilentOnes) {
   for (const RemotePage& page : {page_, other_lender_.grant_page(0)})
     ASSERT_TRUE(borrower_.write_page(page, "bytes"));

@@ -4,11 +4,13 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/types.h"
+#include "cache/log/replication_budget.h"
 #include "memory/page_io.h"
 
 namespace memtide {
@@ -21,7 +23,7 @@ struct CacheCallbacks {
   std::function<void()> report_memory_pressure = [] {};
   // Pages given up after set_target_page_count. No thread accesses them any more.
   std::function<void(std::vector<PageIndex>)> return_local_pages = [](const auto&) {};
-  // Pages given up after release_remote_pages.
+  // Pages given up after release_remote_pages, and replica pages that are not needed.
   std::function<void(std::vector<RemotePage>)> return_remote_pages = [](const auto&) {};
 };
 
@@ -53,6 +55,19 @@ struct CacheOptions {
   // tenants.
   std::shared_ptr<std::atomic<double>> server_busy_count = std::make_shared<std::atomic<double>>(0);
   std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>();
+  std::shared_ptr<ReplicationBudget> replication_budget = std::make_shared<ReplicationBudget>();
+};
+
+struct ReplicaReport {
+  uint32_t page_count = 0;
+  uint32_t orphan_count = 0;  // Of those, the mirrors of lost pages. They hold the only copies.
+  // By the lender of first copies: how many more replica pages outside its rack the tenant would fill soon.
+  // Empty while it has no spare CPU or link.
+  std::map<Incarnation, uint32_t> missing_counts;
+  // The shares of the remote hits that would survive the loss of any one lender, and of any one rack.
+  double lender_survival_share = 1;
+  double rack_survival_share = 1;
+  uint64_t written_bytes = 0;  // Cumulative, to replica pages.
 };
 
 enum class MaintenanceStatus : uint8_t {

@@ -197,6 +197,36 @@ RemoteLocation Log::get_remote_location(const Segment& segment) const {
           geometry_.get_page_offset(copy.slot), segment.copy_version};
 }
 
+RemoteLocation Log::choose_remote_location(const Segment& segment, TimePoint now, float read_count) const {
+  const std::scoped_lock lock(segment.mutex);
+  segment.read_weight += read_count;
+  uint8_t index = 0;
+  AlternativePage alternative;
+  if (segment.remote_copy_count == kMaxRemoteCopyCount) {
+    const auto get_defects = [&](uint32_t copy_index) {
+      const Lender& lender = get_lender(segment.remote_copies.at(copy_index));
+      return std::tuple(!lender.holds_pages(now), lender.is_silent(), lender.is_suspect(),
+                        segment.unreadable_copy_index == copy_index);
+    };
+    const std::array defects{get_defects(0), get_defects(1)};
+    const bool prefers_replica =
+        defects[0] == defects[1]
+            ? get_lender(segment.remote_copies[0]).is_slower_than(get_lender(segment.remote_copies[1]))
+            : defects[1] < defects[0];
+    index = prefers_replica ? 1 : 0;
+    if (const auto [is_lost, is_silent, is_suspect, is_unreadable] = defects.at(1 - index);
+        !is_lost && !is_unreadable) {
+      const RemoteCopy other = segment.remote_copies.at(1 - index);
+      alternative = {&get_lender(other), geometry_.get_page(other.slot), other.generation};
+    }
+  }
+  const RemoteCopy copy = segment.remote_copies.at(index);
+  return {&get_lender(copy),    geometry_.get_page(copy.slot),
+          copy.generation,      geometry_.get_page_offset(copy.slot),
+          segment.copy_version, index,
+          alternative};
+}
+
 void Log::initialize_segment(Segment& segment, SegmentKind kind, EvictionEpoch deadline) {
   segment.sequence = next_sequence_++;
   segment.is_freed = false;

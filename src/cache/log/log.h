@@ -54,6 +54,8 @@ struct RemoteLocation {
   LeaseGeneration generation = 0;
   uint32_t offset = 0;        // In the page.
   uint32_t copy_version = 0;  // See Segment.
+  uint8_t copy_index = 0;     // In Segment::remote_copies.
+  AlternativePage alternative;
 };
 
 struct LogStatus {
@@ -134,8 +136,11 @@ class Log {
 
   RecordDirectories& get_directories() { return directories_; }
   const RecordDirectories& get_directories() const { return directories_; }
-  // These two require that the segment has been seen in kRemote in this read section.
-  RemoteLocation get_remote_location(const Segment& segment) const;
+  // These three require that the segment has been seen in kRemote in this read section.
+  RemoteLocation get_remote_location(const Segment& segment) const;  // Of its first copy.
+  // Of the copy that a read should use. It is at a lost lender only if all are. Adds `read_count` to the
+  // segment's read_weight.
+  RemoteLocation choose_remote_location(const Segment& segment, TimePoint now, float read_count = 0) const;
   const std::shared_ptr<SealingKey>& get_sealing_key(const Segment& segment) const {
     return keys_.get_object(segment.key);
   }

@@ -16,6 +16,7 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
@@ -91,6 +92,16 @@ struct alignas(kCacheLineBytes) Segment {
     }
   }
 
+  // For a read of copy `index` under `version` that has found it damaged or fenced. Returns true if the
+  // segment's copies have changed since, or it has another. So no item is lost while it has two copies.
+  bool report_unreadable_copy(uint32_t index, uint32_t version) const {
+    const std::scoped_lock lock(mutex);
+    if (copy_version != version) return true;
+    if (remote_copy_count < kMaxRemoteCopyCount) return false;
+    unreadable_copy_index = index;
+    return true;
+  }
+
   // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
   std::atomic<uint64_t> sequence{0};  // Never repeats, unlike the id.
   // About that of its items when they were written. It rises when ages are renumbered.
@@ -110,11 +121,15 @@ struct alignas(kCacheLineBytes) Segment {
   // Increases before the slot of a copy is reused. A read that failed under an earlier version is repeated.
   std::atomic<uint32_t> copy_version{0};
 
-  // Guards the next three fields and the directory's bytes. Only the stale marks' lock is taken under it.
+  // Guards the next five fields and the directory's bytes. Only the stale marks' lock is taken under it.
   alignas(kCacheLineBytes) mutable std::mutex mutex;
   bool is_moving = false;  // To another local slot, so no expiry may change in place.
+  // In remote_copies, the one that a read has recently found damaged or fenced. Readers prefer the other.
+  mutable std::optional<uint8_t> unreadable_copy_index;
+  mutable float read_weight = 0;  // The remote reads, which each census of replication decays.
   DirectoryLocation directory;
-  // The first remote_copy_count. The last copy of a freed or dropped segment stays, for readers in progress.
+  // The first remote_copy_count, with a replica last. The last copy of a freed or dropped segment stays, for
+  // readers in progress.
   std::array<RemoteCopy, kMaxRemoteCopyCount> remote_copies;
 
   // Written by workers.

@@ -17,23 +17,23 @@ constexpr uint32_t kChunkRunDivisor = 4;
 }  // namespace
 
 void LeasedPages::add_pages(std::span<const RemotePage> pages, CopyVisitor on_loss) {
-  SharedTable<Lender>& table = log_.get_lenders();
   for (const RemotePage& page : pages) {
-    LenderPages& lender = lenders_
-                              .try_emplace(page.lender->get_incarnation(),
-                                           LenderPages{.slots = SlotAllocator(geometry_.slots_per_page)})
-                              .first->second;
-    if (lender.lender != page.lender) {
-      if (lender.lender) table.release_reference(lender.id);
-      lender.lender = page.lender;
-      lender.id = table.add_object(page.lender);
-    }
+    LenderPages& lender = add_lender(page.lender);
     remove_page(lender, page.page, on_loss);
     lender.pages[page.page] = {page.generation};
     lender.slots.add_page(page.page);
     update_release(lender);
   }
   remove_unused_lenders();
+}
+
+void LeasedPages::adopt_page(const RemotePage& page, std::span<const SlotOwner> owners) {
+  LenderPages& lender = add_lender(page.lender);
+  lender.pages[page.page] = {page.generation};
+  lender.slots.add_page(page.page);
+  for (SlotIndex slot = page.page * geometry_.slots_per_page; const SlotOwner owner : owners)
+    lender.slots.set_owner(slot++, owner);
+  update_release(lender);
 }
 
 void LeasedPages::drop_pages(Incarnation lender, std::span<const PageIndex> pages, CopyVisitor on_loss) {
@@ -185,6 +185,11 @@ bool LeasedPages::is_draining(RemoteCopy copy) const {
   return lender != nullptr && lender->slots.get_draining_pages().contains(geometry_.get_page(copy.slot));
 }
 
+bool LeasedPages::is_draining(Incarnation lender, PageIndex page) const {
+  const auto found = lenders_.find(lender);
+  return found != lenders_.end() && found->second.slots.get_draining_pages().contains(page);
+}
+
 LeasedPages::SegmentCopy LeasedPages::find_draining_copy(
     TimePoint now, LenderPredicate is_readable, absl::FunctionRef<bool(const Segment&)> is_eligible) const {
   SegmentCopy latest;
@@ -203,6 +208,19 @@ LeasedPages::SegmentCopy LeasedPages::find_draining_copy(
     }
   }
   return latest;
+}
+
+LeasedPages::LenderPages& LeasedPages::add_lender(const std::shared_ptr<Lender>& lender) {
+  LenderPages& held = lenders_
+                          .try_emplace(lender->get_incarnation(),
+                                       LenderPages{.slots = SlotAllocator(geometry_.slots_per_page)})
+                          .first->second;
+  if (held.lender != lender) {
+    if (held.lender) log_.get_lenders().release_reference(held.id);
+    held.lender = lender;
+    held.id = log_.get_lenders().add_object(lender);
+  }
+  return held;
 }
 
 const LeasedPages::LenderPages* LeasedPages::find_holder(RemoteCopy copy) const {
@@ -227,11 +245,12 @@ LeasedPages::PageContents LeasedPages::get_contents(const LenderPages& lender, P
     if (owner < kFirstSegmentId) continue;
     const Segment& segment = log_.get_segment(owner);
     ++contents.segment_count;
-    if (segment.state != SegmentState::kRemote || segment.remote_copy_count > 1) continue;
-    ++contents.only_copy_count;
+    if (segment.state != SegmentState::kRemote) continue;
+    ++contents.remote_count;
+    contents.only_copy_count += segment.remote_copy_count == 1 ? 1 : 0;
     contents.deadline += segment.deadline;
   }
-  contents.deadline /= std::max(1U, contents.only_copy_count);
+  contents.deadline /= std::max(1U, contents.remote_count);
   return contents;
 }
 
@@ -284,7 +303,7 @@ void LeasedPages::drain_pages(LenderPages& lender, uint32_t page_count) const {
     const PageContents contents = get_contents(lender, page);
     const uint32_t written_count =
         geometry_.slots_per_page - lender.slots.get_free_count(page) - contents.segment_count;
-    ranks.emplace_back(contents.only_copy_count + written_count, contents.deadline, page);
+    ranks.emplace_back(contents.remote_count + written_count, contents.deadline, page);
   }
   std::ranges::nth_element(ranks, ranks.begin() + page_count);
   for (const auto& [moved_count, deadline, page] : std::span(ranks).first(page_count))

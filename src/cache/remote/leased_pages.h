@@ -46,6 +46,8 @@ class LeasedPages {
   // removes an earlier lease of the same page.
   void add_pages(std::span<const RemotePage> pages, CopyVisitor on_loss);
   void drop_pages(Incarnation lender, std::span<const PageIndex> pages, CopyVisitor on_loss);
+  // Adds a promoted replica page, in which each slot has one of `owners`. Requires that it is not held.
+  void adopt_page(const RemotePage& page, std::span<const SlotOwner> owners);
   // `page_count` is negative to cancel a release.
   void change_release(Incarnation lender, int64_t page_count);
 
@@ -70,6 +72,7 @@ class LeasedPages {
   // False also shortly after repeated failures.
   bool is_available(RemoteCopy copy, TimePoint now) const;
   bool is_draining(RemoteCopy copy) const;
+  bool is_draining(Incarnation lender, PageIndex page) const;
   // Searches the draining pages of the lenders that are available and `is_readable`, latest deadlines first.
   SegmentCopy find_draining_copy(TimePoint now, LenderPredicate is_readable,
                                  absl::FunctionRef<bool(const Segment&)> is_eligible) const;
@@ -102,10 +105,12 @@ class LeasedPages {
   // What a page holds.
   struct PageContents {
     uint32_t segment_count = 0;
-    uint32_t only_copy_count = 0;  // The segments that have no other copy.
-    EvictionEpoch deadline = 0;    // The mean of those.
+    uint32_t remote_count = 0;     // The segments that have no local copy.
+    uint32_t only_copy_count = 0;  // Of those, the ones that have no replica.
+    EvictionEpoch deadline = 0;    // The mean of the remote ones.
   };
 
+  LenderPages& add_lender(const std::shared_ptr<Lender>& lender);
   // Null unless the page of `copy` is still held under the same lease.
   const LenderPages* find_holder(RemoteCopy copy) const;
   SegmentCopy get_copy(const LenderPages& lender, SlotIndex slot, SegmentId owner) const;

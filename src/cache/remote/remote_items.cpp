@@ -42,19 +42,21 @@ void RemoteItems::start_round(const Chain* kept_chain, TimePoint now) {
 }
 
 void RemoteItems::add_read(const Log& log, const Segment& segment, uint32_t offset, uint32_t byte_count) {
-  const RemoteLocation location = log.get_remote_location(segment);
+  const RemoteLocation location = log.choose_remote_location(segment, round_start_time_.value(), 1);
   reads_.push_back({.sequence = segment.sequence,
                     .offset = offset,
                     .byte_count = byte_count,
                     .segment = &segment,
-                    .copy_version = location.copy_version});
+                    .copy_version = location.copy_version,
+                    .copy_index = location.copy_index});
   page_reads_.push_back({.lender = location.lender,
                          .page = location.page,
                          .generation = location.generation,
                          .offset = location.offset + offset,
                          .length = byte_count,
                          .is_required = is_required_,
-                         .max_wait = kMaxOutageWait - wait_time_});
+                         .max_wait = kMaxOutageWait - wait_time_,
+                         .alternative = location.alternative});
   total_bytes_ += byte_count;
 }
 
@@ -116,8 +118,11 @@ RemoteItems::Outcome RemoteItems::open_read(const RecordSealer& sealer, const Se
   }
   // The segment has moved, and its earlier slot may have been reused or returned.
   if (read.segment->copy_version != read.copy_version) return read.outcome.emplace(Outcome::kNotRequested);
-  if (page_read.has_succeeded) return read.outcome.emplace(Outcome::kDamaged);
-  return read.outcome.emplace(page_read.was_fenced ? Outcome::kFenced : Outcome::kFailed);
+  if (!page_read.has_succeeded && !page_read.was_fenced) return read.outcome.emplace(Outcome::kFailed);
+  const uint32_t copy_index = (read.copy_index + page_read.switch_count) % kMaxRemoteCopyCount;
+  if (read.segment->report_unreadable_copy(copy_index, read.copy_version))
+    return read.outcome.emplace(page_read.has_succeeded ? Outcome::kDamagedCopy : Outcome::kNotRequested);
+  return read.outcome.emplace(page_read.has_succeeded ? Outcome::kDamaged : Outcome::kFenced);
 }
 
 RemoteItems::Outcome RemoteItems::find_record(const Log& log, const RecordSealer& sealer,

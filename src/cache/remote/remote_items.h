@@ -21,7 +21,8 @@ namespace memtide {
 
 class RemoteItems {
  public:
-  enum class Outcome : uint8_t { kNotRequested, kFailed, kFenced, kDamaged, kVerified };
+  // After kDamagedCopy, the segment's other copy has yet to be read.
+  enum class Outcome : uint8_t { kNotRequested, kDamagedCopy, kFailed, kFenced, kDamaged, kVerified };
 
   RemoteItems() = default;
   ~RemoteItems() { discard_reads(); }
@@ -91,6 +92,7 @@ class RemoteItems {
     uint32_t byte_count = 0;
     const Segment* segment = nullptr;
     uint32_t copy_version = 0;
+    uint8_t copy_index = 0;          // Of the copy that was asked first.
     std::optional<Outcome> outcome;  // Once it has been opened, in place.
     char* bytes = nullptr;
     // For a chunk, which can outlast its round and its segment.

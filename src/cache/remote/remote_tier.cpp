@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "base/arithmetic.h"
 #include "base/hash.h"
@@ -11,10 +12,17 @@ namespace {
 
 // A write is tried at this many slots before its buffer is given up.
 constexpr uint32_t kMaxWriteCount = 3;
+// What each census leaves of a segment's read_weight.
+constexpr float kReadWeightDecay = 0.875;
 
 // Requires the tier's mutex, under which the copies do not change.
 std::span<const RemoteCopy> get_copies(const Segment& segment) {
   return std::span(segment.remote_copies).first(segment.remote_copy_count);
+}
+
+bool has_idle_link(const Lender& lender, TimePoint now) {
+  return lender.get_state(now) == LenderState::kAvailable && !lender.is_link_limited(now) &&
+         !lender.is_link_full(now);
 }
 
 }  // namespace
@@ -59,7 +67,9 @@ RemoteTier::RemoteTier(const Geometry& geometry, const CacheOptions& options, Lo
       hash_seed_(options.secret),
       log_(log),
       transfer_(transfer),
-      pages_(geometry, log, options.callbacks.return_remote_pages) {
+      replication_budget_(options.replication_budget),
+      return_pages_(options.callbacks.return_remote_pages),
+      pages_(geometry, log, return_pages_) {
   completions_->notify = options.callbacks.request_maintenance;
 }
 
@@ -70,6 +80,9 @@ RemoteTier::~RemoteTier() {
 
 void RemoteTier::add_remote_pages(std::span<const RemotePage> pages) {
   const std::scoped_lock lock(mutex_);
+  for (const RemotePage& page : pages)
+    drop_replica_pages(page.lender->get_incarnation(), {&page.page, 1}, Cause::kRecalled,
+                       [](const Segment&) {});
   pages_.add_pages(pages, [&](Segment& segment, RemoteCopy copy) {
     lose_copy(segment, copy, Cause::kRecalled, [](const Segment&) {});
   });
@@ -89,6 +102,7 @@ void RemoteTier::cancel_remote_release(Incarnation lender, uint32_t page_count) 
 void RemoteTier::drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause,
                                    absl::FunctionRef<void(const Segment&)> on_loss) {
   const std::scoped_lock lock(mutex_);
+  drop_replica_pages(lender, pages, cause, on_loss);
   pages_.drop_pages(lender, pages,
                     [&](Segment& segment, RemoteCopy copy) { lose_copy(segment, copy, cause, on_loss); });
 }
@@ -103,10 +117,123 @@ std::vector<RemotePage> RemoteTier::list_cold_pages(uint32_t max_count_per_lende
   return pages_.list_cold_pages(max_count_per_lender);
 }
 
+void RemoteTier::add_replica_pages(std::span<const RemotePage> pages) {
+  const std::scoped_lock lock(mutex_);
+  const auto ignore_loss = [](const Segment&) {};
+  for (const RemotePage& page : pages) {
+    // Both remove an earlier lease of the same page.
+    drop_replica_pages(page.lender->get_incarnation(), {&page.page, 1}, Cause::kRecalled, ignore_loss);
+    pages_.drop_pages(
+        page.lender->get_incarnation(), {&page.page, 1},
+        [&](Segment& segment, RemoteCopy copy) { lose_copy(segment, copy, Cause::kRecalled, ignore_loss); });
+    replicas_.add_page(page);
+  }
+  counts_.added_replica_page_count += pages.size();
+}
+
+void RemoteTier::promote_replica_pages(std::span<const RemotePage> pages) {
+  const std::scoped_lock lock(mutex_);
+  for (const RemotePage& page : pages) {
+    const std::optional<ReplicaPages::SlotOwners> owners = replicas_.extract_page(page);
+    if (!owners) continue;
+    for (const SlotOwner owner : *owners) {
+      if (owner == kFreeSlot) continue;
+      Segment& segment = log_.get_segment(owner);
+      if (segment.remote_copy_count > 1) remove_copy(segment, segment.remote_copies.front());
+    }
+    pages_.adopt_page(page, *owners);
+  }
+  log_.set_directory_reserve(pages_.has_pages());
+}
+
+void RemoteTier::release_replica_pages(uint32_t page_count) {
+  const std::scoped_lock lock(mutex_);
+  return_replica_pages(replicas_.list_cheapest_pages(page_count));
+}
+
+std::vector<RemotePage> RemoteTier::list_replica_pages(Incarnation first_lender, uint32_t max_count) const {
+  const std::scoped_lock lock(mutex_);
+  return replicas_.list_mirrors(first_lender, max_count,
+                                [&](PageIndex page) { return pages_.is_draining(first_lender, page); });
+}
+
+std::map<Incarnation, ReplicaCounts> RemoteTier::count_replica_pages() const {
+  const std::scoped_lock lock(mutex_);
+  return replicas_.count_pages();
+}
+
+void RemoteTier::return_unused_replica_pages(Incarnation lender, uint32_t page_count) {
+  const std::scoped_lock lock(mutex_);
+  return_replica_pages(replicas_.list_unused_pages(lender, page_count));
+}
+
+void RemoteTier::describe_copies(SegmentId first_id, SegmentId end_id, TimePoint now,
+                                 std::vector<SegmentCopies>& segments,
+                                 std::map<Incarnation, std::shared_ptr<Lender>>& lenders) {
+  const std::scoped_lock lock(mutex_);
+  for (SegmentId id = first_id; id < end_id; ++id) {
+    Segment& segment = log_.get_segment(id);
+    if (segment.remote_copy_count == 0 || !log_.is_live(segment)) continue;
+    std::unique_lock segment_lock(segment.mutex);
+    const float read_weight = std::exchange(segment.read_weight, segment.read_weight * kReadWeightDecay);
+    const bool has_unreadable_replica = std::exchange(segment.unreadable_copy_index, std::nullopt) == 1;
+    segment_lock.unlock();
+    if (has_unreadable_replica) remove_copy(segment, segment.remote_copies.back());
+    const RemoteCopy first = segment.remote_copies.front();
+    SegmentCopies& entry = segments.emplace_back(SegmentCopies{
+        .handle = make_handle(segment),
+        .deadline = segment.deadline,
+        .read_weight = read_weight,
+        .live_share =
+            static_cast<float>(subtract_saturating(segment.get_used_bytes(), segment.dead_bytes.load())) /
+            static_cast<float>(std::max(segment.get_used_bytes(), 1U)),
+        .first_lender = log_.get_lender(first).get_incarnation(),
+        .first_page = geometry_.get_page(first.slot),
+        .is_remote = segment.state == SegmentState::kRemote,
+        .has_replica = segment.remote_copy_count > 1,
+        .is_orphan = replicas_.contains_copy(first),
+        .is_leaving = pages_.is_draining(first)});
+    for (const RemoteCopy copy : get_copies(segment)) {
+      const std::shared_ptr<Lender>& lender = log_.get_lenders().get_object(copy.lender);
+      lenders.try_emplace(lender->get_incarnation(), lender);
+      if (!lender->is_usable(now)) continue;
+      ++entry.readable_count;
+      entry.readable_lender = lender->get_incarnation();
+    }
+  }
+}
+
+bool RemoteTier::try_protect_segment(SegmentHandle handle, bool can_move, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  Segment* segment = log_.find_live_segment(handle);
+  if (segment == nullptr || segment->remote_copy_count != 1 || segment->is_being_written) return true;
+  const RemoteCopy first = segment->remote_copies.front();
+  const Lender& lender = log_.get_lender(first);
+  if (!has_idle_link(lender, now) || pages_.is_draining(first)) return true;
+  if (!has_capacity(lender, now)) return false;
+  if (replicas_.contains_copy(first))
+    return !can_move || (counts_.move_count == 0 && try_start_move(*segment, first, now));
+  Transfer read{
+      .kind = TransferKind::kReplicaRead,
+      .segment = handle,
+      .source = first,
+      .reservation = replication_budget_->try_reserve_bytes(geometry_.segment_bytes, /*is_read_back=*/true)};
+  if (!read.reservation) return false;
+  const std::optional<RemoteCopy> target = allocate_replica_slot(first, now);
+  if (!target) return true;
+  read.target = *target;
+  read.buffer = transfer_.try_reserve_buffer(geometry_.segment_bytes);
+  if (!read.buffer) return replicas_.finish_write(read.target, nullptr);
+  read.read_versions = {{handle, segment->copy_version}};
+  transfer_.start_read({make_extent(first, 0, segment->get_used_bytes())}, read.buffer, make_callback(read));
+  return true;
+}
+
 RemoteStatus RemoteTier::get_status(TimePoint now, uint32_t released_slot_count) const {
   const std::scoped_lock lock(mutex_);
   RemoteStatus status = counts_;
   static_cast<LeasedSlotCounts&>(status) = pages_.count_slots(now);
+  status.replica_page_count = replicas_.get_page_count();
   const uint32_t ticket_count = ticket_count_;
   status.upload_count += ticket_count;
   status.directory_surplus = log_.get_directory_surplus(released_slot_count);
@@ -158,8 +285,7 @@ bool RemoteTier::try_start_upload(std::unique_ptr<UploadTicket> ticket, Segment&
 
 bool RemoteTier::try_drop_local_copy(Segment& segment, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  const auto is_held = [&](RemoteCopy copy) { return log_.get_lender(copy).holds_pages(now); };
-  if (!segment.is_clean() || std::ranges::none_of(get_copies(segment), is_held)) return false;
+  if (!segment.is_clean() || !log_.get_lender(segment.remote_copies.front()).holds_pages(now)) return false;
   --counts_.clean_count;
   log_.drop_local_copy(segment);
   return true;
@@ -252,18 +378,7 @@ bool RemoteTier::try_start_move(TimePoint now) {
     lose_copy(*segment, copy, Cause::kRecalled, [](const Segment&) {});
     return true;
   }
-  const Transfer move{.kind = TransferKind::kMoveRead,
-                      .buffer = try_reserve_write_buffer(/*is_move=*/true, now),
-                      .lenders = {log_.get_lenders().get_object(copy.lender)},
-                      .read_versions = {{make_handle(*segment), segment->copy_version}},
-                      .segment = make_handle(*segment),
-                      .source = copy};
-  if (!move.buffer) return false;
-  segment->is_being_written = true;
-  ++counts_.move_count;
-  ++move_read_count_;
-  transfer_.start_read({make_extent(copy, 0, segment->get_used_bytes())}, move.buffer, make_callback(move));
-  return true;
+  return try_start_move(*segment, copy, now);
 }
 
 Segment* RemoteTier::find_segment_to_release(TimePoint now,
@@ -291,6 +406,10 @@ FinishedTransfers RemoteTier::finish_transfers(TimePoint now) {
   discard_flushed_key();
   log_.set_directory_reserve(pages_.has_pages());
   for (Transfer& transfer : transfers) {
+    if (transfer.kind >= TransferKind::kReplicaRead) {
+      continue_replication(transfer);
+      continue;
+    }
     for (const auto& lender : transfer.lenders) pages_.record_outcome(*lender, transfer.has_succeeded, now);
     counts_.transfer_count += transfer.has_succeeded ? 1 : 0;
     transfer.has_succeeded &= is_read_current(transfer);
@@ -302,6 +421,7 @@ FinishedTransfers RemoteTier::finish_transfers(TimePoint now) {
       --(is_move ? counts_.move_count : counts_.upload_count);
       (is_move ? counts_.moved_count : counts_.uploaded_count) += transfer.has_succeeded ? 1 : 0;
       if (!is_move) finished.uploads.push_back({transfer.segment, transfer.has_succeeded});
+      if (transfer.has_succeeded) replicate_upload(transfer, now);
     }
   }
   return finished;
@@ -310,6 +430,7 @@ FinishedTransfers RemoteTier::finish_transfers(TimePoint now) {
 void RemoteTier::free_segment(Segment& segment, uint32_t reserve_count) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(segment.is_retired, true)) return;
+  counts_.freed_count += segment.state == SegmentState::kRemote ? 1 : 0;
   remove_copies(segment, reserve_count);
   log_.free_segment(segment);
 }
@@ -368,7 +489,9 @@ Segment* RemoteTier::find_segment(SegmentHandle handle) const {
 std::optional<RemoteCopy> RemoteTier::find_readable_copy(const Segment& segment, TimePoint now) const {
   if (segment.state != SegmentState::kRemote) return std::nullopt;
   for (const RemoteCopy copy : get_copies(segment)) {
-    if (pages_.is_available(copy, now) && has_capacity(log_.get_lender(copy), now)) return copy;
+    if ((pages_.is_available(copy, now) || replicas_.contains_copy(copy)) &&
+        has_capacity(log_.get_lender(copy), now))
+      return copy;
   }
   return std::nullopt;
 }
@@ -413,6 +536,89 @@ bool RemoteTier::try_start_write(Transfer& transfer, const Segment& segment, Tim
   return true;
 }
 
+bool RemoteTier::try_start_move(Segment& segment, RemoteCopy source, TimePoint now) {
+  const Transfer move{.kind = TransferKind::kMoveRead,
+                      .buffer = try_reserve_write_buffer(/*is_move=*/true, now),
+                      .lenders = {log_.get_lenders().get_object(source.lender)},
+                      .read_versions = {{make_handle(segment), segment.copy_version}},
+                      .segment = make_handle(segment),
+                      .source = source};
+  if (!move.buffer) return false;
+  segment.is_being_written = true;
+  ++counts_.move_count;
+  ++move_read_count_;
+  transfer_.start_read({make_extent(source, 0, segment.get_used_bytes())}, move.buffer, make_callback(move));
+  return true;
+}
+
+std::optional<RemoteCopy> RemoteTier::allocate_replica_slot(RemoteCopy first, TimePoint now) {
+  return replicas_.allocate_slot(first, [&](const Lender& lender) { return has_idle_link(lender, now); });
+}
+
+void RemoteTier::replicate_upload(const Transfer& upload, TimePoint now) {
+  const Segment* segment = find_segment(upload.segment);
+  if (!replicates_uploads_ || replicas_.get_page_count() == 0 || segment == nullptr ||
+      pages_.is_draining(upload.target)) {
+    return;
+  }
+  Transfer write{
+      .buffer = upload.buffer,
+      .segment = upload.segment,
+      .source = upload.target,
+      .reservation = replication_budget_->try_reserve_bytes(geometry_.segment_bytes, /*is_read_back=*/false)};
+  const std::optional<RemoteCopy> target =
+      write.reservation ? allocate_replica_slot(write.source, now) : std::nullopt;
+  if (!target) return;
+  write.target = *target;
+  start_replica_write(write, *segment);
+}
+
+void RemoteTier::start_replica_write(Transfer& transfer, const Segment& segment) {
+  transfer.kind = TransferKind::kReplicaWrite;
+  transfer.read_versions.clear();
+  transfer_.start_write(make_extent(transfer.target, 0, segment.get_used_bytes()), transfer.buffer,
+                        make_callback(transfer));
+}
+
+void RemoteTier::continue_replication(Transfer& transfer) {
+  counts_.replica_failure_count += transfer.has_succeeded ? 0 : 1;
+  Segment* segment = find_segment(transfer.segment);
+  const bool has_first_copy = segment != nullptr && segment->remote_copy_count == 1 &&
+                              segment->remote_copies.front() == transfer.source;
+  const bool is_valid = transfer.has_succeeded && has_first_copy && is_read_current(transfer);
+  if (transfer.kind == TransferKind::kReplicaRead) {
+    // A page that has been promoted meanwhile may hold another segment in that slot.
+    if (is_valid && replicas_.contains_copy(transfer.target)) return start_replica_write(transfer, *segment);
+    replicas_.finish_write(transfer.target, nullptr);
+  } else if (replicas_.finish_write(transfer.target, is_valid ? segment : nullptr)) {
+    replicated_bytes_ += segment->get_used_bytes();
+    const std::scoped_lock lock(segment->mutex);
+    segment->remote_copies.back() = transfer.target;
+    ++segment->remote_copy_count;
+  }
+}
+
+void RemoteTier::drop_replica_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause,
+                                    absl::FunctionRef<void(const Segment&)> on_loss) {
+  for (const PageIndex page : pages) {
+    replicas_.drop_page(lender, page,
+                        [&](Segment& segment, RemoteCopy copy) { lose_copy(segment, copy, cause, on_loss); });
+  }
+}
+
+void RemoteTier::return_replica_pages(std::vector<RemotePage> pages) {
+  for (const RemotePage& page : pages)
+    drop_replica_pages(page.lender->get_incarnation(), {&page.page, 1}, Cause::kRecalled,
+                       [](const Segment&) {});
+  if (!pages.empty()) return_pages_(std::move(pages));
+}
+
+// Either class only releases the lender's reference if the page is gone.
+void RemoteTier::free_slot(RemoteCopy copy, uint32_t reserve_count) {
+  if (replicas_.contains_copy(copy)) return replicas_.free_slot(copy);
+  pages_.free_slot(copy, reserve_count);
+}
+
 // Otherwise the slot may have been written again before it was read.
 bool RemoteTier::is_read_current(const Transfer& transfer) const {
   return std::ranges::all_of(transfer.read_versions, [&](const auto& read) {
@@ -445,18 +651,18 @@ bool RemoteTier::finish_copy(Transfer& transfer, TimePoint now) {
   return true;
 }
 
+// The target of a move replaces the copies that the segment has by now, since a replica mirrors the old slot.
 void RemoteTier::add_copy(const Transfer& transfer, Segment& segment) {
-  const std::span copies = get_copies(segment);
-  const size_t index = transfer.kind == TransferKind::kMoveWrite
-                           ? std::ranges::find(copies, transfer.source) - copies.begin()
-                           : copies.size();
-  const bool replaces_source = index < copies.size();
+  if (segment.remote_copy_count > 1) remove_copy(segment, segment.remote_copies.back());
+  const bool has_copy = segment.remote_copy_count > 0;
+  const RemoteCopy previous = segment.remote_copies.front();
   {
     const std::scoped_lock lock(segment.mutex);
-    segment.remote_copies.at(index) = transfer.target;
-    if (replaces_source) ++segment.copy_version;
+    segment.remote_copies.front() = transfer.target;
+    segment.read_weight = has_copy ? segment.read_weight : 0;
+    if (has_copy) ++segment.copy_version;
   }
-  if (replaces_source) return pages_.free_slot(transfer.source);
+  if (has_copy) return free_slot(previous);
   if (++segment.remote_copy_count == 1 && segment.is_clean()) ++counts_.clean_count;
   if (transfer.kind == TransferKind::kOutput) log_.publish_remote_segment(segment);
 }
@@ -466,9 +672,10 @@ void RemoteTier::remove_copy(Segment& segment, RemoteCopy copy, uint32_t reserve
   {
     const std::scoped_lock lock(segment.mutex);
     *std::ranges::find(segment.remote_copies, copy) = segment.remote_copies[--segment.remote_copy_count];
+    segment.unreadable_copy_index.reset();
     ++segment.copy_version;
   }
-  pages_.free_slot(copy, reserve_count);
+  free_slot(copy, reserve_count);
 }
 
 void RemoteTier::remove_copies(Segment& segment, uint32_t reserve_count) {
@@ -483,7 +690,13 @@ void RemoteTier::lose_copy(Segment& segment, RemoteCopy copy, Cause cause,
     segment.is_retired = true;
     log_.drop_segment(segment, cause);
   }
+  const bool leaves_replica = segment.remote_copy_count > 1 && copy == segment.remote_copies.front();
   remove_copy(segment, copy);
+  if (leaves_replica && segment.state == SegmentState::kRemote) {
+    replicas_.set_orphan(segment.remote_copies.front());
+  } else if (leaves_replica) {
+    remove_copies(segment);  // The local copy must not be dropped for one that can be revoked.
+  }
   if (segment.state == SegmentState::kLocal && !segment.is_clean()) log_.report_uncleaned_segment(segment);
 }
 

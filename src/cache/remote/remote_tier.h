@@ -5,12 +5,16 @@
 // rate. A failed write is repeated at another lender from the same buffer. Transfers need no claim on their
 // segments: one whose segment has been freed or dropped meanwhile fails.
 //
+// A segment gets a replica only beside its first copy, and loses it when that is freed or moved. It becomes
+// readable once its write has succeeded. The Replicator decides which segments get one.
+//
 // Thread-safe. The methods for jobs require a read section, and request maintenance when their transfer has
 // ended. No method holds the mutex while it encrypts. The mutex is taken before the Log's.
 #pragma once
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -22,6 +26,7 @@
 #include "cache/log/cache_options.h"
 #include "cache/log/log.h"
 #include "cache/remote/leased_pages.h"
+#include "cache/remote/replica_pages.h"
 
 namespace memtide {
 
@@ -61,6 +66,27 @@ struct RemoteStatus : LeasedSlotCounts {
   uint64_t transfer_count = 0;      // Cumulative, of those that have succeeded.
   uint64_t uploaded_count = 0;      // Of those, the uploads.
   uint64_t moved_count = 0;         // Likewise.
+  uint64_t freed_count = 0;         // Cumulative, of the kRemote segments that jobs have emptied.
+  // The other members exclude replica pages and the transfers of replicas.
+  uint32_t replica_page_count = 0;
+  uint64_t added_replica_page_count = 0;  // Cumulative.
+  uint64_t replica_failure_count = 0;     // Likewise, of transfers.
+};
+
+// A live segment that has remote copies.
+struct SegmentCopies {
+  SegmentHandle handle;
+  EvictionEpoch deadline = 0;
+  float read_weight = 0;
+  float live_share = 0;
+  Incarnation first_lender = 0;
+  PageIndex first_page = 0;
+  bool is_remote = false;
+  bool has_replica = false;         // Beside its first copy.
+  bool is_orphan = false;           // Its only copy is in a replica page.
+  bool is_leaving = false;          // Its first copy is in a page that is being released.
+  uint8_t readable_count = 0;       // Of its remote copies, now.
+  Incarnation readable_lender = 0;  // Of one of those.
 };
 
 class RemoteTier;
@@ -133,6 +159,29 @@ class RemoteTier {
   std::vector<RemotePage> list_empty_pages(uint32_t max_count_per_lender) const;
   std::vector<RemotePage> list_cold_pages(uint32_t max_count_per_lender) const;
 
+  void add_replica_pages(std::span<const RemotePage> pages);
+  void promote_replica_pages(std::span<const RemotePage> pages);
+  void release_replica_pages(uint32_t page_count);
+  std::vector<RemotePage> list_replica_pages(Incarnation first_lender, uint32_t max_count) const;
+
+  // These are for the Replicator.
+
+  std::map<Incarnation, ReplicaCounts> count_replica_pages() const;
+  uint64_t get_replicated_bytes() const { return replicated_bytes_; }
+  void return_unused_replica_pages(Incarnation lender, uint32_t page_count);
+  // Appends the segments with ids from `first_id` to before `end_id`, adds their lenders to `lenders`, and
+  // decays their read_weight. It drops the replicas that reads have found unreadable.
+  void describe_copies(SegmentId first_id, SegmentId end_id, TimePoint now,
+                       std::vector<SegmentCopies>& segments,
+                       std::map<Incarnation, std::shared_ptr<Lender>>& lenders);
+  // While enabled, the buffer of an upload that has succeeded is also written to the replica's slot.
+  void set_replicates_uploads(bool is_enabled) {
+    replicates_uploads_.store(is_enabled, std::memory_order_relaxed);
+  }
+  // Starts to copy a segment to its replica's slot, or an orphan to a slot for first copies if `can_move`.
+  // Does nothing if there is no such slot or no need. Returns false if a transfer has to end first.
+  bool try_protect_segment(SegmentHandle handle, bool can_move, TimePoint now);
+
   // `released_slot_count` local slots are about to be released, and cannot hold directories.
   RemoteStatus get_status(TimePoint now, uint32_t released_slot_count = 0) const;
 
@@ -186,7 +235,15 @@ class RemoteTier {
   void drop_segment(Segment& segment, Cause cause);
 
  private:
-  enum class TransferKind : uint8_t { kRead, kUpload, kOutput, kMoveRead, kMoveWrite };
+  enum class TransferKind : uint8_t {
+    kRead,
+    kUpload,
+    kOutput,
+    kMoveRead,
+    kMoveWrite,
+    kReplicaRead,
+    kReplicaWrite
+  };
 
   struct Transfer {
     TransferKind kind = TransferKind::kRead;
@@ -200,9 +257,10 @@ class RemoteTier {
 
     // Of the others.
     SegmentHandle segment;
-    RemoteCopy source;  // Of a move.
+    RemoteCopy source;  // Of a move or a replica: the first copy.
     RemoteCopy target;
     uint32_t write_count = 0;  // The attempts so far.
+    ReplicationBudget::Reservation reservation;
   };
 
   // Shared with transfer callbacks, which can outlive this object.
@@ -229,6 +287,16 @@ class RemoteTier {
   PageTransfer::Callback make_callback(const Transfer& transfer) const;
   // Returns false if no lender has a free slot.
   bool try_start_write(Transfer& transfer, const Segment& segment, TimePoint now);
+  bool try_start_move(Segment& segment, RemoteCopy source, TimePoint now);
+  // Returns nothing without a slot at a lender whose link has room.
+  std::optional<RemoteCopy> allocate_replica_slot(RemoteCopy first, TimePoint now);
+  void replicate_upload(const Transfer& upload, TimePoint now);
+  void start_replica_write(Transfer& transfer, const Segment& segment);
+  void continue_replication(Transfer& transfer);
+  void drop_replica_pages(Incarnation lender, std::span<const PageIndex> pages, Cause cause,
+                          absl::FunctionRef<void(const Segment&)> on_loss);
+  void return_replica_pages(std::vector<RemotePage> pages);
+  void free_slot(RemoteCopy copy, uint32_t reserve_count = 0);
   bool is_read_current(const Transfer& transfer) const;
   // Returns false if the transfer continues with a write. Otherwise has_succeeded is its final outcome.
   bool finish_copy(Transfer& transfer, TimePoint now);
@@ -243,10 +311,15 @@ class RemoteTier {
   Log& log_;
   PageTransfer& transfer_;
   const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
+  const std::shared_ptr<ReplicationBudget> replication_budget_;
+  const std::function<void(std::vector<RemotePage>)> return_pages_;
   std::atomic<uint32_t> ticket_count_{0};
+  std::atomic<bool> replicates_uploads_{false};
+  std::atomic<uint64_t> replicated_bytes_{0};
 
   mutable std::mutex mutex_;
   LeasedPages pages_;
+  ReplicaPages replicas_{geometry_, log_};
   RemoteStatus counts_;              // Those that are not sums over the lenders, without the tickets.
   uint32_t move_read_count_ = 0;     // The moves that have yet to take their slots.
   SharedId key_ = kNoSharedId;       // Created by the first upload after a flush.

@@ -121,6 +121,13 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   }
   snapshot.is_writer_waiting = wait_queue_.has_blocked_writer(snapshot.log);
   unindexed_chains_.track_progress(snapshot);
+  status = std::max(status,
+                    replicator_.run_step(
+                        now_, remote,
+                        {.is_short_of_space = snapshot.is_writer_waiting || wait_decision_.has_waiting_owner,
+                         .has_staged_segments = snapshot.staged_count > 0,
+                         .has_spare_slots = snapshot.get_remote_surplus() >
+                                            snapshot.remote_reserve_count + remote.releasing_slot_count}));
   if (update_clock(snapshot)) status = MaintenanceStatus::kWorking;
   snapshot.time = store_.get_clock().get_time();
   return std::max({status, dictionary_maintainer_.run_step(conditions),

@@ -17,6 +17,7 @@
 #include "cache/maintainer/compression_maintainer.h"
 #include "cache/maintainer/directory_scan.h"
 #include "cache/maintainer/index_maintainer.h"
+#include "cache/replication/replicator.h"
 #include "cache/space/job_planner.h"
 #include "cache/space/recency_maintainer.h"
 #include "cache/space/segment_inspector.h"
@@ -37,6 +38,7 @@ class SpaceManager {
   uint32_t get_thread_demand() const { return thread_demand_; }
 
   RemoteTier& get_remote_tier() { return remote_tier_; }
+  const Replicator& get_replicator() const { return replicator_; }
   PageReleaser& get_releaser() { return releaser_; }
   SlotWaitQueue& get_wait_queue() { return wait_queue_; }
   // For a writer whose shard is full. Returns false if it should evict an entry.
@@ -85,6 +87,7 @@ class SpaceManager {
   ItemStore& store_;
   SlotWaitQueue wait_queue_;
   RemoteTier remote_tier_;
+  Replicator replicator_{store_.get_geometry(), store_.get_options(), store_.get_log(), remote_tier_};
   PageReleaser releaser_{store_};
   IndexMaintainer index_maintainer_{store_};
   DictionaryMaintainer dictionary_maintainer_{store_};

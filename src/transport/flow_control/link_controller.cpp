@@ -12,6 +12,9 @@ constexpr int kDelayTargetDivisor = 100;  // 0.5 ms, to which half of the base r
 constexpr int kUsualSilenceDivisor = 25;  // 2 ms
 constexpr int kMinDeadlineDivisor = 6;    // 8.3 ms
 
+constexpr Duration kLatencyResolution = std::chrono::microseconds(100);
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
+
 // Fewer samples say nothing about a silence that one read in thousands meets.
 constexpr uint64_t kMinProgressCount = 1000;
 // How long a lender counts as congested after the latest sign of it.
@@ -29,6 +32,26 @@ void LinkController::record_read(const RoundTrip& round_trip) {
   const DelaySample sample = measure_delay(round_trip);
   pacer_.record_sample(sample, 0);
   apply_sample(sample);
+  latency_.record_latency(std::max(round_trip.arrival_time - round_trip.send_time, kLatencyResolution));
+  publish_latency();
+}
+
+void LinkController::record_silence(Duration silence) {
+  const std::scoped_lock lock(mutex_);
+  latency_.record_silence(silence);
+  publish_latency();
+}
+
+// Each get of a replicated item reads the value, so small changes are not written.
+void LinkController::publish_latency() {
+  const Duration published = lender_.get_expected_latency();
+  if (std::chrono::abs(latency_.get_mean() - published) > std::max(published / 4, kLatencyResolution / 2))
+    lender_.set_expected_latency(latency_.get_mean());
+}
+
+Duration LinkController::get_hedge_delay() const {
+  const std::scoped_lock lock(mutex_);
+  return std::max(latency_.get_p99(), kMinHedgeDelay);
 }
 
 void LinkController::record_chunk(const RoundTrip& round_trip, size_t unanswered_bytes) {

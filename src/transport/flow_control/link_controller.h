@@ -18,6 +18,7 @@
 #include "memory/page_io.h"
 #include "transport/flow_control/page_io_settings.h"
 #include "transport/flow_control/read_gate.h"
+#include "transport/flow_control/read_hedging.h"
 #include "transport/flow_control/transfer_pacer.h"
 
 namespace memtide {
@@ -49,6 +50,8 @@ class LinkController {
   void record_read(const RoundTrip& round_trip);
   // A connection with unanswered reads has received bytes after `silence`.
   void record_progress(Duration silence, TimePoint now);
+  // Such a connection has received nothing for `silence`, which exceeds get_hedge_delay.
+  void record_silence(Duration silence);
   // `unanswered_bytes` includes the chunk.
   void record_chunk(const RoundTrip& round_trip, size_t unanswered_bytes);
   // The lender has served no reads during the last `duration`, while this server was running.
@@ -64,6 +67,8 @@ class LinkController {
   // How long a get may wait without progress: twice the longest recent silence, at least a sixth of
   // `read_timeout`, and all of it while little is known.
   Duration get_read_deadline() const;
+  // After this silence, reads are hedged: the p99 of their round trips, and at least a timer's precision.
+  Duration get_hedge_delay() const;
   // A shorter silence is neither a lost segment nor an outage.
   Duration get_probe_timeout() const;
   TransferAllowance get_transfer_allowance(size_t unanswered_bytes) const;
@@ -76,6 +81,7 @@ class LinkController {
   Duration get_time_scale() const;
   DelaySample measure_delay(const RoundTrip& round_trip);
   void apply_sample(const DelaySample& sample);
+  void publish_latency();
   void add_outage(Duration duration, TimePoint end_time);
 
   Lender& lender_;
@@ -88,6 +94,7 @@ class LinkController {
   JitterEstimator jitter_;
   TransferPacer pacer_;
   ReadGate gate_;
+  LatencyEstimator latency_;
   TimePoint last_chunk_time_;
   TimePoint next_congestion_event_time_;
   RecentExtremum<std::greater<>> longest_silence_;

@@ -13,6 +13,8 @@ constexpr int kMaxTimeoutsPerRead = 20;
 // The most that one check adds to an outage, since a longer gap means that this thread was not running.
 constexpr Duration kMaxOutageStep = std::chrono::milliseconds(25);
 constexpr Duration kHeldReadInterval = std::chrono::milliseconds(2);
+// The longest time between checks while reads can be hedged.
+constexpr Duration kHedgeCheckInterval = std::chrono::milliseconds(2);
 // Silence may also be congestion, which probes would worsen. So a link sends one for this many flushes, and
 // saves up to kMaxProbeBurst.
 constexpr uint32_t kFlushesPerProbe = 8;
@@ -42,7 +44,9 @@ class TcpPageReader::Link final : public PageConnection {
 
   // Returns false if `read` fails at once.
   bool try_add_read(const PageRead& read, uint64_t tag, TimePoint now) {
-    if (!read.is_required && (is_overdue_ || !get_controller().admits_reads(now))) {
+    const bool is_refused = !read.is_required && (is_overdue_ || !get_controller().admits_reads(now));
+    if ((is_refused || is_overdue_) && reader_.try_fail_over(tag)) return true;
+    if (is_refused) {
       BorrowerCounters& counters = reader_.monitor_.get_counters();
       ++(is_overdue_ ? counters.overdue_read_count : counters.shed_read_count);
       return false;
@@ -65,6 +69,8 @@ class TcpPageReader::Link final : public PageConnection {
     flush_requests();
   }
 
+  bool is_overdue() const { return is_overdue_; }
+  TimePoint get_progress_time() const { return progress_time_; }
   bool is_in_outage_wait() const { return has_timed_out_ && !get_lender().is_silent(); }
 
   // Returns true for the first call after a flush.
@@ -77,6 +83,26 @@ class TcpPageReader::Link final : public PageConnection {
     if (!get_unanswered_requests().empty() && get_unanswered_requests().front().send_time > now)
       restart_silence(now);
     flush_requests();
+  }
+
+  // Returns true if a read that could be hedged remains.
+  bool hedge_reads(TimePoint now) {
+    const auto has_alternative = [&](const Request& request) {
+      return request.tag != kNoRead && get_read(request.tag).alternative.lender != nullptr;
+    };
+    if (is_overdue_ || std::ranges::none_of(get_unanswered_requests(), has_alternative)) return false;
+    const Duration silence = now - progress_time_;
+    if (silence < get_controller().get_hedge_delay() || receive_replies()) return true;
+    get_controller().record_silence(silence);
+    for (Request& request : get_unanswered_requests()) {
+      if (!has_alternative(request) || !reader_.can_switch(get_read(request.tag)) ||
+          !reader_.hedge_budget_.try_hedge(get_read(request.tag), silence)) {
+        continue;
+      }
+      ++reader_.monitor_.get_counters().hedged_read_count;
+      reader_.switch_read(detach_read(request));
+    }
+    return true;
   }
 
   // Returns the time of the next check.
@@ -112,6 +138,12 @@ class TcpPageReader::Link final : public PageConnection {
  private:
   PageRead& get_read(uint64_t tag) const { return reader_.get_read(tag); }
 
+  // Returns its tag. The reply is discarded when it arrives, since the destination may then be gone.
+  static uint64_t detach_read(Request& request) {
+    request.destination = nullptr;
+    return std::exchange(request.tag, kNoRead);
+  }
+
   void add_outage(Duration duration) {
     outage_ += duration;
     for (const Request& request : get_unanswered_requests()) {
@@ -138,8 +170,7 @@ class TcpPageReader::Link final : public PageConnection {
     if (!is_over && !has_timed_out_) return;
     for (Request& request : get_unanswered_requests()) {
       if (request.tag == kNoRead || (!is_over && can_wait(get_read(request.tag), outage_))) continue;
-      request.destination = nullptr;
-      reader_.fail_delayed_read(std::exchange(request.tag, kNoRead));
+      reader_.fail_delayed_read(detach_read(request));
     }
   }
 
@@ -172,10 +203,10 @@ class TcpPageReader::Link final : public PageConnection {
 
   void abandon_reads() {
     for (Request& request : get_unanswered_requests()) {
+      if (request.tag != kNoRead && reader_.try_fail_over(request.tag)) detach_read(request);
       if (request.tag == kNoRead || get_read(request.tag).is_required) continue;
       ++reader_.monitor_.get_counters().overdue_read_count;
-      request.destination = nullptr;
-      reader_.fail_delayed_read(std::exchange(request.tag, kNoRead));
+      reader_.fail_delayed_read(detach_read(request));
     }
   }
 
@@ -186,7 +217,7 @@ class TcpPageReader::Link final : public PageConnection {
       if (const TimePoint now = Clock::now(); request.send_time <= now)
         get_lender().get_read_latency().record_latency(now - request.send_time, kReadsPerLatencySample);
     }
-    if (request.tag == kNoRead) return;
+    if (request.tag == kNoRead || (is_closed() && reader_.try_fail_over(request.tag))) return;
     PageRead& read = get_read(request.tag);
     if (is_closed() && read.is_required) return held_tags_.push_back(request.tag);
     read.has_succeeded = has_succeeded;
@@ -251,13 +282,54 @@ void TcpPageReader::start_reads(std::span<PageRead> reads, std::function<void()>
   for (size_t index = 0; index < reads.size(); ++index) {
     reads[index].has_succeeded = reads[index].was_fenced = reads[index].was_delayed = false;
     reads[index].wait_time = {};
-    const LinkPointer& link = get_link(*reads[index].lender);
-    if (!link->try_add_read(reads[index], make_tag(batch_index, index), now)) {
-      finish_read(batch_index);
-    } else if (link->mark_unflushed()) {
-      unflushed_links_.push_back(link);
-    }
+    if (reads[index].alternative.lender != nullptr) prepare_alternative(reads[index], now);
+    send_read(make_tag(batch_index, index), now);
   }
+  schedule_flush();
+}
+
+void TcpPageReader::send_read(uint64_t tag, TimePoint now) {
+  const PageRead& read = get_read(tag);
+  const LinkPointer& link = get_link(*read.lender);
+  if (!link->try_add_read(read, tag, now)) {
+    finish_read(get_batch_index(tag));
+  } else if (link->mark_unflushed()) {
+    unflushed_links_.push_back(link);
+  }
+}
+
+void TcpPageReader::prepare_alternative(const PageRead& read, TimePoint now) {
+  Lender& lender = *read.alternative.lender;
+  if (std::shared_ptr<Lender>& held = alternative_lenders_[&lender]; !held) held = lender.shared_from_this();
+  hedge_budget_.record_read();
+  has_unflushed_alternative_ = true;
+  if (lender.is_suspect() || !lender.is_slower_than(*read.lender)) return;
+  // A copy of the pointer, since a link may erase itself.
+  if (const LinkPointer link = get_link(lender); now - link->get_progress_time() >= kLatencyProbeInterval)
+    link->send_probe(now);
+}
+
+bool TcpPageReader::can_switch(const PageRead& read) const {
+  if (!alternative_lenders_.contains(read.alternative.lender) || !can_fail_over(read)) return false;
+  const auto link = links_.find(read.alternative.lender);
+  return link == links_.end() || !link->second->is_overdue();
+}
+
+void TcpPageReader::switch_read(uint64_t tag) {
+  PageRead& read = get_read(tag);
+  alternative_lenders_.try_emplace(read.lender, read.lender->shared_from_this());
+  read.switch_to_alternative();
+  switched_tags_.push_back(tag);
+}
+
+bool TcpPageReader::try_fail_over(uint64_t tag) {
+  if (!can_switch(get_read(tag))) return false;
+  ++monitor_.get_counters().failover_read_count;
+  switch_read(tag);
+  return true;
+}
+
+void TcpPageReader::schedule_flush() {
   if (!std::exchange(is_flush_scheduled_, true)) asio::post(context_, [this] { flush_links(); });
 }
 
@@ -305,6 +377,10 @@ void TcpPageReader::finish_read(uint32_t batch_index) {
 // The last step of each handler, because a callback may call read. Batches that this finishes at once wait
 // for their flush.
 void TcpPageReader::complete_batches() {
+  while (!switched_tags_.empty()) {
+    for (const uint64_t tag : std::exchange(switched_tags_, {})) send_read(tag, Clock::now());
+    schedule_flush();
+  }
   const size_t batch_count = finished_batches_.size();
   for (size_t index = 0; index < batch_count; ++index) {
     const uint32_t batch_index = finished_batches_[index];
@@ -328,7 +404,9 @@ void TcpPageReader::flush_links() {
   is_flush_scheduled_ = false;
   for (const LinkPointer& link : unflushed_links_) link->flush_reads();
   unflushed_links_.clear();
-  schedule_check(Clock::now() + get_check_interval());
+  const bool can_hedge = std::exchange(has_unflushed_alternative_, false);
+  schedule_check(Clock::now() +
+                 std::min(get_check_interval(), can_hedge ? kHedgeCheckInterval : Duration::max()));
   complete_batches();
 }
 
@@ -357,6 +435,8 @@ void TcpPageReader::check_links() {
   check_time_ = TimePoint::max();
   const TimePoint now = Clock::now();
   TimePoint next_check_time = TimePoint::max();
+  if (switched_tags_.empty())
+    absl::erase_if(alternative_lenders_, [](const auto& entry) { return entry.second->is_removed(); });
   if (now >= next_probe_time_ && (!held_reads_.empty() || std::ranges::any_of(links_, [](const auto& entry) {
         return entry.second->is_in_outage_wait();
       }))) {
@@ -364,6 +444,8 @@ void TcpPageReader::check_links() {
   }
   for (auto next = links_.begin(); next != links_.end();) {
     const LinkPointer link = (next++)->second;  // It may erase itself.
+    if (!alternative_lenders_.empty() && link->hedge_reads(now))
+      next_check_time = std::min(next_check_time, now + kHedgeCheckInterval);
     next_check_time = std::min(next_check_time, link->check_progress(now));
   }
   for (auto held = held_reads_.begin(); held != held_reads_.end();) {

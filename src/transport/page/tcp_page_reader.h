@@ -12,6 +12,9 @@
 // During an outage's wait, the reader sends empty reads to all other lenders. Those that have failed too thus
 // become suspect meanwhile, and do not each add a `read_timeout` to the requests behind the wait.
 //
+// A read that has an alternative page goes there instead of failing or waiting, and within the HedgeBudget
+// already once the silence exceeds the lender's p99.
+//
 // Not thread-safe. Destroy it only after its loop has stopped permanently.
 #pragma once
 
@@ -21,6 +24,7 @@
 #include <vector>
 
 #include "memory/page_io.h"
+#include "transport/flow_control/read_hedging.h"
 #include "transport/page/latency_injector.h"
 #include "transport/page/lender_monitor.h"
 
@@ -54,6 +58,13 @@ class TcpPageReader final : public PageReader {
   };
 
   PageRead& get_read(uint64_t tag) const;
+  void send_read(uint64_t tag, TimePoint now);
+  void prepare_alternative(const PageRead& read, TimePoint now);
+  bool can_switch(const PageRead& read) const;
+  // complete_batches sends it. The caller has detached the read from its request.
+  void switch_read(uint64_t tag);
+  bool try_fail_over(uint64_t tag);
+  void schedule_flush();
   void fail_delayed_read(uint64_t tag);
   // Returns true if no read is left.
   bool check_held_reads(HeldReads& held, TimePoint now);
@@ -74,6 +85,11 @@ class TcpPageReader final : public PageReader {
   LatencyInjector latency_injector_;
 
   absl::flat_hash_map<const Lender*, LinkPointer> links_;  // A link keeps its lender alive.
+  // Keeps the lenders of alternatives alive, until they are removed.
+  absl::flat_hash_map<const Lender*, std::shared_ptr<Lender>> alternative_lenders_;
+  HedgeBudget hedge_budget_;
+  bool has_unflushed_alternative_ = false;
+  std::vector<uint64_t> switched_tags_;
   std::vector<HeldReads> held_reads_;
   std::vector<LinkPointer> unflushed_links_;
   bool is_flush_scheduled_ = false;

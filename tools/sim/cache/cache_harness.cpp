@@ -13,7 +13,7 @@ CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<Metada
       network_(options.seed),
       estimator_(uint64_t{options.page_bytes} * options.local_pages),
       released_local_pages_(options.spare_pages),
-      leased_pages_(kLenderCount) {
+      leased_pages_(kLenderCount + options.extra_racks.size()) {
   std::iota(released_local_pages_.begin(), released_local_pages_.end(), options.local_pages);
   CacheOptions cache_options{.size_pages = options.local_pages,
                              .worker_count = options.worker_count,
@@ -43,19 +43,35 @@ CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<Metada
     lenders_.back()->set_lease_deadline(TimePoint::max());
     lease_pages(lender, options.remote_pages / kLenderCount);
   }
+  for (const std::string_view rack : options.extra_racks) {
+    lenders_.push_back(std::make_shared<Lender>(lenders_.size() + 1, "lender", std::string(rack)));
+    lenders_.back()->set_lease_deadline(TimePoint::max());
+  }
+}
+
+std::vector<RemotePage> CacheHarness::take_unleased_pages(Incarnation lender, uint32_t page_count) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<RemotePage> pages;
+  for (PageIndex page = 0; pages.size() < page_count; ++page) {
+    if (!leased_pages_[lender - 1].try_emplace(page, next_generation_).second) continue;
+    pages.push_back({lenders_[lender - 1], page, next_generation_++});
+  }
+  return pages;
 }
 
 void CacheHarness::lease_pages(Incarnation lender, uint32_t page_count) {
   const std::scoped_lock tracker_lock(tracker_mutex_);
-  std::vector<RemotePage> pages;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (PageIndex page = 0; pages.size() < page_count; ++page) {
-      if (!leased_pages_[lender - 1].try_emplace(page, next_generation_).second) continue;
-      pages.push_back({lenders_[lender - 1], page, next_generation_++});
-    }
-  }
-  cache_->add_remote_pages(pages);
+  cache_->add_remote_pages(take_unleased_pages(lender, page_count));
+}
+
+void CacheHarness::lease_replica_pages(Incarnation lender, uint32_t page_count) {
+  const std::scoped_lock tracker_lock(tracker_mutex_);
+  cache_->add_replica_pages(take_unleased_pages(lender, page_count));
+}
+
+uint32_t CacheHarness::count_leased_pages(Incarnation lender) const {
+  const std::scoped_lock lock(mutex_);
+  return leased_pages_[lender - 1].size();
 }
 
 void CacheHarness::recall_pages(Incarnation lender, uint32_t page_count, Cause cause) {

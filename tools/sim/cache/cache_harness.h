@@ -24,6 +24,8 @@ struct HarnessOptions {
   uint64_t seed = 1;
   bool compresses_values = false;
   SurvivorPolicy survivor_policy = SurvivorPolicy::kAdaptive;
+  // Of further lenders, which follow the first kLenderCount and start without pages.
+  std::span<const std::string_view> extra_racks;
 };
 
 // Thread-safe.
@@ -50,6 +52,9 @@ class CacheHarness {
 
   // Leases the lowest unleased pages, so that page numbers are reused.
   void lease_pages(Incarnation lender, uint32_t page_count);
+  void lease_replica_pages(Incarnation lender, uint32_t page_count);
+  uint32_t count_leased_pages(Incarnation lender) const;  // Of both kinds.
+  // Of both kinds, the lowest pages first.
   void recall_pages(Incarnation lender, uint32_t page_count, Cause cause = Cause::kRecalled);
   void release_local_pages(uint32_t page_count);
   // Released local pages are overwritten at once, as their next owner would. This adds them back.
@@ -67,6 +72,8 @@ class CacheHarness {
   }
 
  private:
+  std::vector<RemotePage> take_unleased_pages(Incarnation lender, uint32_t page_count);
+
   PageArena arena_;
   FakeNetwork network_;
   CurveEstimator estimator_;

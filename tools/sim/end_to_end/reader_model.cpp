@@ -24,25 +24,45 @@ struct ReadBatch {
 // The unanswered reads of one link, oldest first.
 class ReaderModel::Queue {
  public:
-  Queue(PageLink& link, const PageIoSettings& settings)
-      : link_(link), machine_(link.get_machine()), timeout_(settings.get_read_timeout()) {}
+  Queue(ReaderModel& reader, PageLink& link, const PageIoSettings& settings)
+      : reader_(reader), link_(link), machine_(link.get_machine()), timeout_(settings.get_read_timeout()) {}
 
   void add_read(PageRead& read, std::shared_ptr<ReadBatch> batch) {
     const TimePoint now = machine_.get_time();
-    if (!read.is_required && (is_overdue_ || !link_.get_controller().admits_reads(now)))
-      return batch->finish_read();
-    if (reads_.empty()) restart_silence();
-    reads_.push_back({&read, std::move(batch)});
-    link_.send_request({read.page, read.generation, read.offset, read.length},
-                       [this](const PageLink::Reply& reply) { finish_read(reply); });
-    if (!std::exchange(is_check_scheduled_, true)) schedule_check();
+    const bool is_refused = !read.is_required && (is_overdue_ || !link_.get_controller().admits_reads(now));
+    PendingRead pending{&read, std::move(batch)};
+    if ((is_refused || is_overdue_) && can_switch(read)) return switch_read(pending);
+    if (is_refused) return pending.batch->finish_read();
+    send_request({read.page, read.generation, read.offset, read.length}, std::move(pending));
+  }
+
+  void probe_latency() {
+    if (reads_.empty() && machine_.get_time() - progress_time_ >= kLatencyProbeInterval) send_request({}, {});
   }
 
  private:
   struct PendingRead {
-    PageRead* read = nullptr;  // Null once it has failed.
+    PageRead* read = nullptr;  // Null once it has failed or left.
     std::shared_ptr<ReadBatch> batch;
   };
+
+  void send_request(PageLink::Request request, PendingRead pending) {
+    if (reads_.empty()) restart_silence();
+    reads_.push_back(std::move(pending));
+    link_.send_request(std::move(request), [this](const PageLink::Reply& reply) { finish_read(reply); });
+    if (!std::exchange(is_check_scheduled_, true)) schedule_check();
+  }
+
+  bool can_switch(const PageRead& read) const {
+    return read.alternative.lender != nullptr && can_fail_over(read) &&
+           !reader_.get_queue(*read.alternative.lender).is_overdue_;
+  }
+
+  void switch_read(PendingRead& pending) {
+    PageRead& read = *std::exchange(pending.read, nullptr);
+    read.switch_to_alternative();
+    reader_.get_queue(*read.lender).add_read(read, pending.batch);
+  }
 
   void restart_silence() {
     progress_time_ = machine_.get_time();
@@ -92,9 +112,17 @@ class ReaderModel::Queue {
         controller.record_outage(duration, now);
       if (is_overdue_) controller.record_lag(now);
     }
-    for (PendingRead& pending : reads_) {
+    const bool is_late = silence_ >= controller.get_hedge_delay();
+    if (is_late) controller.record_silence(silence_);
+    // By index, since a read that the other link sheds returns to this queue.
+    for (size_t index = 0, count = reads_.size(); index < count; ++index) {
+      PendingRead& pending = reads_[index];
       if (pending.read == nullptr) continue;
       PageRead& read = *pending.read;
+      if (can_switch(read) && (is_overdue_ || (is_late && reader_.hedge_budget_.try_hedge(read, silence_)))) {
+        switch_read(pending);
+        continue;
+      }
       read.wait_time += duration;
       const bool has_wait_ended =
           silence_ >= timeout_ && (lender.is_silent() || read.wait_time >= read.max_wait);
@@ -106,6 +134,7 @@ class ReaderModel::Queue {
     }
   }
 
+  ReaderModel& reader_;
   PageLink& link_;
   Machine& machine_;
   const Duration timeout_;
@@ -128,11 +157,20 @@ void ReaderModel::start_reads(std::span<PageRead> reads, std::function<void()> o
   for (PageRead& read : reads) {
     read.has_succeeded = read.was_fenced = read.was_delayed = false;
     read.wait_time = {};
-    std::unique_ptr<Queue>& queue = queues_[read.lender];
-    if (!queue) queue = std::make_unique<Queue>(find_link_(*read.lender), settings_);
-    queue->add_read(read, batch);
+    if (Lender* alternative = read.alternative.lender) {
+      hedge_budget_.record_read();
+      Queue& queue = get_queue(*alternative);  // Its link keeps the lender alive.
+      if (!alternative->is_suspect() && alternative->is_slower_than(*read.lender)) queue.probe_latency();
+    }
+    get_queue(*read.lender).add_read(read, batch);
   }
   batch->finish_read();
+}
+
+ReaderModel::Queue& ReaderModel::get_queue(Lender& lender) {
+  std::unique_ptr<Queue>& queue = queues_[&lender];
+  if (!queue) queue = std::make_unique<Queue>(*this, find_link_(lender), settings_);
+  return *queue;
 }
 
 }  // namespace memtide::sim

@@ -1,6 +1,6 @@
 // PageReader over simulated links. It treats a silent lender as TcpPageReader does: at the LinkController's
 // deadline the reads that are not required fail, at `read_timeout` the lender becomes suspect, and required
-// reads fail when their wait is over. Not thread-safe.
+// reads fail when their wait is over. It hedges and fails over by the same rules. Not thread-safe.
 #pragma once
 
 #include <map>
@@ -21,9 +21,12 @@ class ReaderModel final : public PageReader {
  private:
   class Queue;
 
+  Queue& get_queue(Lender& lender);
+
   Machine& machine_;
   const PageLinkFinder find_link_;
   const PageIoSettings& settings_;
+  HedgeBudget hedge_budget_;
   std::map<const Lender*, std::unique_ptr<Queue>> queues_;
 };
 

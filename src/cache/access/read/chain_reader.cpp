@@ -21,7 +21,7 @@ void ChainReader::examine_chain(const Operation& operation, Lookup& lookup, Item
     const Segment* segment = store_.get_log().find_live_segment(chunk.get_segment());
     if (segment != nullptr && segment->state != SegmentState::kRemote) continue;
     if (segment == nullptr ||
-        !store_.get_log().get_remote_location(*segment).lender->holds_pages(context_.now)) {
+        !store_.get_log().choose_remote_location(*segment, context_.now).lender->holds_pages(context_.now)) {
       lookup.state = Lookup::State::kUnreadable;
       lookup.loss_cause = segment == nullptr ? store_.find_loss_cause(chain) : Cause::kLenderLost;
       return;

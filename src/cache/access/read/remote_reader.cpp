@@ -98,7 +98,7 @@ void RemoteReader::start_value_read(Chain& chain, uint32_t offset, size_t max_by
 bool RemoteReader::can_read(const Segment* segment, bool is_required) const {
   if (segment == nullptr || segment->state != SegmentState::kRemote) return false;
   if (!is_required && context_.is_shedding) return false;
-  const Lender& lender = *store_.get_log().get_remote_location(*segment).lender;
+  const Lender& lender = *store_.get_log().choose_remote_location(*segment, context_.now).lender;
   return lender.holds_pages(context_.now) &&
          (!lender.is_suspect() || (is_required && !lender.is_silent() && context_.remote_items.can_wait()));
 }
@@ -144,7 +144,7 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
         operation.opcode != Opcode::kAdd && get_record_use(operation) != RecordUse::kFieldsIfReadable;
     if (lookup.state != Lookup::State::kUnavailable || needs_record) return;
     lookup.state = Lookup::State::kFound;
-  } else if (!log.get_remote_location(segment).lender->holds_pages(context_.now)) {
+  } else if (!log.choose_remote_location(segment, context_.now).lender->holds_pages(context_.now)) {
     lookup.state = Lookup::State::kUnreadable;
     lookup.loss_cause = Cause::kLenderLost;
   }
@@ -155,7 +155,11 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
 
 void RemoteReader::examine_unread_part(const Segment& segment, Outcome outcome, bool is_required,
                                        Lookup& lookup) {
-  lookup.lender = store_.get_log().get_remote_location(segment).lender;
+  lookup.lender = store_.get_log().choose_remote_location(segment, context_.now).lender;
+  if (outcome == Outcome::kDamagedCopy) {
+    context_.thread.add_count(Counter::kChecksumFailures);
+    outcome = Outcome::kNotRequested;
+  }
   if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced ||
       !lookup.lender->holds_pages(context_.now)) {
     lookup.state = Lookup::State::kUnreadable;

@@ -1,0 +1,35 @@
+// Evaluates a list of all segments that have remote copies: which of them are worth a replica, and what the
+// loss of a lender or a rack would cost. Pure functions.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cache/remote/remote_tier.h"
+
+namespace memtide {
+
+using LenderTable = std::map<Incarnation, std::shared_ptr<Lender>>;
+
+// The shares of the remote hits that would survive the worst loss of one lender, and of one rack.
+struct SurvivalShares {
+  double lender = 1;
+  double rack = 1;
+};
+
+// A segment that has not been read lately counts by its live bytes, with a weight that matters only while no
+// remote item is read. `lenders` has the lender of each copy.
+SurvivalShares compute_survival_shares(std::span<const SegmentCopies> segments, const LenderTable& lenders);
+
+// The segments that lack a replica and are worth one, the most valuable first. The `expiring_count` segments
+// with the earliest deadlines are about to be freed, and are left out.
+std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count);
+
+// Assigns unused replica pages to the pages that need a mirror, outside their lender's rack. It subtracts the
+// pairs from both tables, which are by lender. `lenders` has all of those.
+void match_unused_pages(std::map<Incarnation, uint32_t>& missing_counts,
+                        std::map<Incarnation, uint32_t>& unused_counts, const LenderTable& lenders);
+
+}  // namespace memtide

@@ -1,0 +1,171 @@
+#include "cache/replication/replicator.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/arithmetic.h"
+
+namespace memtide {
+namespace {
+
+// Maintenance runs at least once a second, and that step must begin a census.
+constexpr Duration kCensusInterval = std::chrono::milliseconds(900);
+constexpr uint32_t kSegmentsPerStep = 512;
+// A segment that is freed within this many censuses is not worth its transfers. The mean rate of such frees
+// is over as many, and so is the time for which unneeded pages are kept.
+constexpr uint32_t kMinLifetimeCensusCount = 4;
+// Load comes in bursts, so replication yields for this long after the last sign of it.
+constexpr Duration kYieldDuration = std::chrono::milliseconds(250);
+// Half of the load of jobs at which remote survivors are dropped. See SpaceAccountant.
+constexpr double kMaxBusyCountPerWorker = 1.0 / 12;
+constexpr double kMinMaxBusyCount = 1.0 / 4;
+// A tenant asks for no more pages than it fills in about a second, so that few are granted in vain.
+constexpr uint64_t kMaxUnusedBytes = 256 * kMiB;
+
+}  // namespace
+
+MaintenanceStatus Replicator::run_step(TimePoint now, const RemoteStatus& remote, const Load& load) {
+  if (remote.page_count + remote.replica_page_count + counted_.page_count + counted_.replica_page_count == 0)
+    return MaintenanceStatus::kIdle;
+  if (!has_spare_capacity(now, remote, load)) resume_time_ = now + kYieldDuration;
+  const bool can_copy = now >= resume_time_.load();
+  // Under max_bandwidth, a second write would delay the next upload.
+  tier_.set_replicates_uploads(can_copy && has_lasting_uploads_ && !remote.is_throttled);
+  if (continue_census(now, remote)) return MaintenanceStatus::kWorking;
+  if (std::exchange(added_page_count_, remote.added_replica_page_count) != remote.added_replica_page_count)
+    next_candidate_ = 0;
+  // A failure usually means that pages have been revoked, and the notice is on its way.
+  const bool has_failed = remote.replica_failure_count != counted_.replica_failure_count;
+  return can_copy && !has_failed && start_copies(now, load) ? MaintenanceStatus::kWorking
+                                                            : MaintenanceStatus::kIdle;
+}
+
+ReplicaReport Replicator::get_report(TimePoint now) const {
+  const std::map<Incarnation, ReplicaCounts> counts = tier_.count_replica_pages();
+  const std::scoped_lock lock(mutex_);
+  ReplicaReport report{.lender_survival_share = census_.survival_shares.lender,
+                       .rack_survival_share = census_.survival_shares.rack,
+                       .written_bytes = tier_.get_replicated_bytes()};
+  uint32_t unused_count = 0;
+  for (const auto& [lender, count] : counts) {
+    report.page_count += count.page_count;
+    unused_count += count.unused_count;
+    if (lender == kLostFirstLender) report.orphan_count = count.mirrored_count;
+  }
+  if (now < resume_time_.load()) return report;
+  const Balance balance = compute_balance(census_, counts, now);
+  double missing_count = 0;
+  for (const auto& [lender, count] : balance.missing_counts) missing_count += count;
+  for (const auto& [lender, count] : balance.surplus_counts) unused_count -= count;
+  const auto max_count = static_cast<double>(
+      subtract_saturating<uint64_t>(kMaxUnusedBytes / geometry_.page_bytes, unused_count));
+  for (const auto& [lender, count] : balance.missing_counts) {
+    if (count > 0 && max_count > 0)
+      report.missing_counts[lender] = std::ceil(count * std::min(1.0, max_count / missing_count));
+  }
+  return report;
+}
+
+Replicator::Balance Replicator::compute_balance(const Census& census,
+                                                const std::map<Incarnation, ReplicaCounts>& counts,
+                                                TimePoint now) {
+  LenderTable lenders = census.lenders;
+  Balance balance;
+  for (const auto& [lender, target_count] : census.target_counts) {
+    if (lenders.at(lender)->get_state(now) != LenderState::kAvailable) continue;
+    const auto found = counts.find(lender);
+    balance.missing_counts[lender] =
+        subtract_saturating(target_count, found != counts.end() ? found->second.mirrored_count : 0);
+  }
+  std::map<Incarnation, uint32_t> unavailable_counts;
+  for (const auto& [lender, count] : counts) {
+    if (count.unused_count == 0) continue;
+    lenders[lender] = count.lender;
+    const bool is_available = count.lender->get_state(now) == LenderState::kAvailable;
+    (is_available ? balance.surplus_counts : unavailable_counts)[lender] = count.unused_count;
+  }
+  match_unused_pages(balance.missing_counts, balance.surplus_counts, lenders);
+  balance.surplus_counts.merge(unavailable_counts);
+  return balance;
+}
+
+bool Replicator::has_spare_capacity(TimePoint now, const RemoteStatus& remote, const Load& load) const {
+  const bool has_transfers =
+      load.has_staged_segments || remote.upload_count + remote.move_count + remote.read_count > 0;
+  if (load.is_short_of_space || remote.is_link_limited || (remote.is_throttled && has_transfers))
+    return false;
+  return *options_.server_busy_count <
+             std::max(kMinMaxBusyCount, options_.worker_count * kMaxBusyCountPerWorker) &&
+         options_.replication_budget->has_spare_cpu(now);
+}
+
+bool Replicator::continue_census(TimePoint now, const RemoteStatus& remote) {
+  if (next_id_ == 0) {
+    if (now < census_time_ + kCensusInterval) return false;
+    census_time_ = now;
+    next_id_ = kFirstSegmentId;
+  }
+  const SegmentId end_id = std::min(next_id_ + kSegmentsPerStep, log_.get_end_id());
+  tier_.describe_copies(std::exchange(next_id_, end_id), end_id, now, segments_, lenders_);
+  if (end_id < log_.get_end_id()) return true;
+  next_id_ = 0;
+  finish_census(now, remote);
+  return false;
+}
+
+void Replicator::finish_census(TimePoint now, const RemoteStatus& remote) {
+  Census census{.lenders = std::exchange(lenders_, {})};
+  census.survival_shares = compute_survival_shares(segments_, census.lenders);
+  free_rate_ = std::lerp(free_rate_, static_cast<double>(remote.freed_count - counted_.freed_count),
+                         1.0 / kMinLifetimeCensusCount);
+  const auto expiring_count = static_cast<size_t>(free_rate_ * kMinLifetimeCensusCount);
+  has_lasting_uploads_ = expiring_count <= segments_.size();
+
+  absl::flat_hash_set<std::pair<Incarnation, PageIndex>> pages;
+  const auto add_page = [&](const SegmentCopies& segment) {
+    if (!segment.is_orphan && pages.emplace(segment.first_lender, segment.first_page).second)
+      ++census.target_counts[segment.first_lender];
+  };
+  for (const SegmentCopies& segment : segments_) {
+    if (segment.has_replica) add_page(segment);
+  }
+  candidates_ = {};
+  next_candidate_ = 0;
+  for (const SegmentCopies& segment : select_candidates(std::exchange(segments_, {}), expiring_count)) {
+    add_page(segment);
+    candidates_.push_back(segment.handle);
+  }
+  // A growing tenant gets the mirrors of its next uploads in advance, which saves reading those back.
+  const uint64_t growth_count = subtract_saturating(remote.uploaded_count - counted_.uploaded_count,
+                                                    remote.freed_count - counted_.freed_count);
+  const uint64_t next_page_count =
+      std::min<uint64_t>(growth_count, remote.free_slot_count) / geometry_.slots_per_page;
+  for (auto& [lender, count] : census.target_counts)
+    count += has_lasting_uploads_ ? next_page_count / census.target_counts.size() : 0;
+  counted_ = remote;
+
+  return_surplus_pages(census, now);
+  const std::scoped_lock lock(mutex_);
+  census_ = std::move(census);
+}
+
+void Replicator::return_surplus_pages(const Census& census, TimePoint now) {
+  Balance balance = compute_balance(census, tier_.count_replica_pages(), now);
+  std::erase_if(balance.surplus_counts, [](const auto& entry) { return entry.second == 0; });
+  surplus_census_count_ = balance.surplus_counts.empty() ? 0 : surplus_census_count_ + 1;
+  if (surplus_census_count_ <= kMinLifetimeCensusCount) return;
+  surplus_census_count_ = 0;
+  for (const auto& [lender, count] : balance.surplus_counts) tier_.return_unused_replica_pages(lender, count);
+}
+
+bool Replicator::start_copies(TimePoint now, const Load& load) {
+  const size_t end = std::min(next_candidate_ + kSegmentsPerStep, candidates_.size());
+  for (; next_candidate_ < end; ++next_candidate_) {
+    if (!tier_.try_protect_segment(candidates_[next_candidate_], load.has_spare_slots, now)) return false;
+  }
+  return next_candidate_ < candidates_.size();
+}
+
+}  // namespace memtide
