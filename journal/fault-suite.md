@@ -1,7 +1,7 @@
 # The fault suite
 
 The problem: show the four promises on real processes, with an oracle that shares no code with the server, over 100
-million operations, and without privileges. [docs/guarantees.md](../docs/guarantees.md) has the current figures.
+million operations, and without privileges. [tests/README.md](../tests/README.md) describes the suite.
 
 ## Where each promise is checked
 
@@ -293,3 +293,85 @@ With these changes, and without the last mutation, all 22 are detected by all of
 Two tests were wrong. A surge required 8,300 hits a second while another fault delayed its lender by 15 ms, which allowed
 3,000 to 8,000; it is now checked after that fault has healed. A fixed abandon timeout of 20 ms made nearly every batch time
 out under ThreadSanitizer (86 s for one test, 35 s once the timeout followed the median latency).
+
+## Figures of releases 0.1.0 to 0.3.0
+
+All are measured on real processes, at commit 7d6ff16 unless stated, on one busy virtual machine (32 AMD EPYC cores, 125 GiB, load
+average 15 to 65), with peer traffic through the proxy. Each is one run on 14 cores unless stated. Run a command as
+`/usr/bin/python3 -m COMMAND`. [leases.md](../docs/leases.md#measurements) has the simulator's figures.
+
+### Campaign
+
+`faults.campaign` injects one to three random faults at a time, for up to 2.4 lease terms, into 5 servers. Three tenants
+have 4 racing clients each. Half of the operations use the text protocol, a quarter meta and a quarter binary, and 0.5% of
+the values have up to ten pages. These runs are at commit 32f4759, with a load average of about 90. They had no violation or
+reply timeout and no server error but those of a silent lender, and connections failed only in rounds that restarted a home server.
+
+| Options | Operations | Abandoned writes | Rounds of faults | Hits read from a lender | Ownership exact after healing, median / max |
+| --- | --- | --- | --- | --- | --- |
+| `--minutes 5`: pages of 32 KiB | 23.0 million | 179,581 | 40 | 69% | 0.15 / 6.6 s |
+| `--minutes 3.5 --seed 7 --lease-term 2 --page-kib 256 --compressible --miss-wait 2ms` | 30.7 million | 103,034 | 45 | 14% | 0.08 / 3.3 s |
+
+With `--page-kib 512`, whose values reach a quarter of the tenant's size, the campaign can fail on a closed connection: a flush or
+a lender's exit takes [the rest of a value during its reply](../docs/protocol.md#slow-and-greedy-clients).
+
+### Small tenants
+
+`faults.small_tenants --rounds 30`, at the same commit, races clients on tenants of 8, 20 and 64 pages of 1 MiB. Large values,
+floods of small items, abandoned requests, flushes, recalls, lender crashes and reloads down to 4 pages change their index and
+tiers. In 34.0 million operations there was no violation or failed connection, and the slowest request took 270 ms.
+
+### Demanding clients
+
+`faults.demanding_clients`, at commit 2e0c63c and a load average of 55 to 65: three alternating runs beside memcached 1.6.18,
+each server with 2 workers and 512 MiB, on loopback without the proxy. A healthy client sets and gets 100 B and 100 KB
+throughout. The table has the range of its slowest request, and the largest growth of peak RSS. memtide's tenant has been
+filled once before. memcached's growth includes the values that it stores.
+
+| Clients | Slowest healthy request (ms) | On memcached | Closed or refused | On memcached | RSS growth (MiB) | On memcached |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 stall halfway through sets of 900 KB | 3 to 6 | 11 to 14 | 0 | 0 | 0 | 309 |
+| 200 each get 100 values of 150 to 300 KB, mostly borrowed | 6 to 12 | 5 to 13 | 0 | 0 | 21 | 12 |
+| 200 readers of 10 MB pause for up to 3 s | 6 to 8 | 8 to 15 | 0 | 0 | 0 | 6 |
+| 10,000 stall in sets or read nothing of 1 MB replies | 15 to 22 | 2,500 to 3,400 | 0 | 240 | 43 | 1,080 |
+
+No get missed. While a tenant's memory is written for the first time, page faults add to the delay: in the first case, 49 to
+218 ms on this virtual machine.
+
+### Lender loss
+
+`faults.lender_loss`, with release 0.1.0: 8 closed-loop clients, each with 16 pipelined requests, saturate one tenant with cache-aside traffic
+and 5% sets and deletes. The lender with just under half of its remote pages fails. The read timeout is 50 ms, and latencies are
+the upper bounds of buckets 3% wide.
+
+| Fault | Window | Requests/s | Remote hits/s | Hit ratio | Get p99 / p99.9 / max (ms) | Set and delete max (ms) |
+| --- | --- | --- | --- | --- | --- | --- |
+| SIGKILL | 3 s before | 269,000 | 201,000 | 99.4% | 1.2 / 2.1 / 4.1 | 4.1 |
+| | First 0.5 s | 371,000 | 146,000 | 69.6% | 1.0 / 2.3 / 2.9 | 2.9 |
+| | 0.5 s to 5 s | 238,000 | 149,000 | 90.7% | 1.6 / 2.5 / 14 | 14 |
+| | 5 s to 10 s | 184,000 | 137,000 | 99.1% | 2.0 / 3.1 / 5.9 | 5.3 |
+| Silent partition | 3 s before | 222,000 | 168,000 | 99.4% | 1.5 / 2.4 / 5.5 | 4.1 |
+| | First 0.5 s | 242,000 | 102,000 | 68.2% | 1.7 / 51 / 51 | 51 |
+| | 0.5 s to 5 s | 227,000 | 140,000 | 90.3% | 1.6 / 2.8 / 4.5 | 4.5 |
+| | 5 s to 10 s | 211,000 | 157,000 | 99.1% | 1.7 / 3.0 / 5.4 | 5.4 |
+
+Only the requests in flight wait for the read timeout, and the other lenders keep serving hits. The tenant starts to
+[replace the lost pages](../docs/leases.md#slow-and-unreachable-lenders) after 0.5 s.
+
+### Reclaim storm
+
+`faults.reclaim_storm`: one donor recalls 41,000 pages from 200 borrowers that are reading from it, 10 of them paused and
+10 partitioned, and then overwrites the pages. A page counts as usable when the donor's cache holds it. No value was wrong.
+
+| Page size | First page usable | All pages usable | Ownership exact after healing |
+| --- | --- | --- | --- |
+| 1 MiB, 40 GiB in all (`--page-kib 1024`), at commit de5b1b5 | 0.8 ms | 25 ms | 0.8 s |
+| 64 KiB (the default) | 1.0 ms | 15 ms | 0.7 s |
+
+### Recall with notice
+
+| Event | Hits of the recalled pages that borrowers kept | Extra misses | Command |
+| --- | --- | --- | --- |
+| A donor of 1 GiB fills at 100 MB/s and recalls about 560 pages (three runs). It evicts nothing, and its slowest set takes 4.0 to 8.1 ms. | 99.98% to 99.99% | 10 to 21 | `faults.donor_surge` |
+| The key is rotated, and then each lender is drained and restarted (three runs) | 99.98% or more | 0 to 6 for each step | `pytest -s faults/test_rolling_maintenance.py` |
+| A tenant's only lender is drained, and another has idle memory (three runs) | 100% | 0 | The same |

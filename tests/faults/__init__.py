@@ -1,1 +1,1 @@
-"""Fault tests and measurements on real processes. docs/guarantees.md describes them."""
+"""Fault tests and measurements on real processes. tests/README.md describes them."""
