@@ -32,6 +32,9 @@ class BorrowedMetadata {
   // left.
   bool evict_excess_chains();
 
+  void visit_state(auto& visit) { visit(allowance_bytes_, page_table_bytes_, chain_bytes_); }
+  void finish_restore() { set_allowance_bytes(allowance_bytes_); }
+
  private:
   uint64_t get_bytes_per_page() const;
   // The chains' metadata, less the usual amount for the tenant's own size.

@@ -150,15 +150,19 @@ CacheUsage Cache::get_usage(TimePoint now) const {
 }
 
 CacheCounters Cache::get_counters() const {
-  CacheCounters counters;
-  for (size_t index = 0; index < counters.values.size(); ++index) {
-    counters.values[index] = store_->get_counter(static_cast<Counter>(index));
-  }
+  CacheCounters counters = store_->get_counters();
   const uint32_t slots_per_page = store_->get_geometry().slots_per_page;
   counters[Counter::kLostRemotePages] =
       (space_->get_remote_tier().get_status(TimePoint::min()).lost_segment_count + slots_per_page - 1) /
       slots_per_page;
   return counters;
 }
+
+ChainReference Cache::reference_restored_chain(ChainId id) const {
+  const ChainTable& chains = store_->get_chains();
+  return id < chains.get_end_id() ? chains.try_reference_chain(id) : nullptr;
+}
+
+void Cache::release_restored_chains() { store_->release_restored_chains(); }
 
 }  // namespace memtide

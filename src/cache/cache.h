@@ -17,6 +17,7 @@
 #include "base/waiter_list.h"
 #include "cache/access/copy_lock.h"
 #include "cache/log/cache_options.h"
+#include "cache/log/chain.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
 
@@ -29,7 +30,8 @@ class SpaceManager;
 
 class Cache {
  public:
-  // Starts with `local_pages`, at least get_min_tenant_pages of them. The references outlive the cache.
+  // Starts with `local_pages`, at least get_min_tenant_pages of them, or with none for
+  // TenantManifest::restore_tenant. The references outlive the cache.
   Cache(const CacheOptions& options, std::span<const PageIndex> local_pages, const PageArena& arena,
         PageTransfer& transfer, CurveEstimator& estimator);
   // Requires that no CacheAccess, AccessState with contents or ChainReference exists, and that
@@ -116,8 +118,14 @@ class Cache {
   CacheUsage get_usage(TimePoint now) const;
   CacheCounters get_counters() const;
 
+  // After TenantManifest::restore_tenant, and before any batch or maintenance: each connection takes back the
+  // chains that it held, and then the others become garbage. The first returns null for an unknown id.
+  ChainReference reference_restored_chain(ChainId id) const;
+  void release_restored_chains();
+
  private:
   friend class CacheAccess;
+  friend class TenantManifest;
 
   const std::shared_ptr<WaiterList> waiters_ = std::make_shared<WaiterList>();
   CopyLocks copy_locks_;

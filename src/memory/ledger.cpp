@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "base/arithmetic.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
 
@@ -128,6 +129,21 @@ std::vector<Ledger::Extent> Ledger::get_extents() const {
     extents.back().generation = std::max(extents.back().generation, page.generation);
   }
   return extents;
+}
+
+void Ledger::finish_restore() const {
+  require_state(pages_.size() <= max_page_count_, "the ledger has {} pages, and the arena only {}",
+                pages_.size(), max_page_count_);
+  absl::flat_hash_map<OwnerId, uint32_t> page_counts;
+  for (const Page& page : pages_) ++page_counts[OwnerId{page.owner}];
+  uint64_t owned_count = 0;
+  for (const auto& [id, owner] : owners_) {
+    require_state(page_counts[id] == owner.page_count, "owner {} has {} pages of the ledger instead of {}",
+                  id, page_counts[id], owner.page_count);
+    owned_count += owner.page_count;
+  }
+  require_state(owned_count == total_page_count_ && owned_count + page_counts[kNoOwner] == pages_.size(),
+                "the ledger's owners have {} pages instead of {}", owned_count, total_page_count_);
 }
 
 }  // namespace memtide

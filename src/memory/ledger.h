@@ -68,13 +68,26 @@ class Ledger {
   std::vector<PageIndex> find_pages(OwnerId owner) const;
   std::vector<Extent> get_extents() const;
 
+  void visit_state(auto& visit) { visit(total_page_count_, last_generation_, last_owner_, pages_, owners_); }
+  void finish_restore() const;
+
  private:
   struct Page {
+    void visit_state(auto& visit) {
+      OwnerId owner_field = owner;
+      bool quarantine_field = is_quarantined;
+      visit(generation, owner_field, quarantine_field);
+      owner = owner_field;
+      is_quarantined = quarantine_field;
+    }
+
     LeaseGeneration generation = 0;
     OwnerId owner : 63 = kNoOwner;
     bool is_quarantined : 1 = false;
   };
   struct Owner {
+    void visit_state(auto& visit) { visit(page_count, floor_pages, is_remote); }
+
     uint32_t page_count = 0;
     uint32_t floor_pages = 0;
     bool is_remote = false;

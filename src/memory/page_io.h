@@ -50,6 +50,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool shares_rack(const Lender& other) const {
     return incarnation_ == other.incarnation_ || (!rack_.empty() && rack_ == other.rack_);
   }
+  TimePoint get_lease_deadline() const { return lease_deadline_.load(std::memory_order_relaxed); }
 
   // For transfers. A stalled one already makes the lender unavailable, although items may still be read.
   LenderState get_state(TimePoint now) const {

@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "base/hash.h"
-#include "serialization/state_codec.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
 namespace {

@@ -7,43 +7,34 @@
 // The position in that list is the field number, so the list is append-only: `visit.kRemovedField` takes the
 // position of a deleted member. A reader skips unknown fields, and leaves the members of absent ones
 // unchanged. If the class has finish_restore(), the reader calls it afterwards, to rebuild derived members.
-// It may throw StateError. Enumerators keep their values.
+// It may throw StateError. Enumerators keep their values. A lambda that takes `visit` is a nested list.
 //
 // Numbers, enumerations and times are varints or doubles. Strings and Protobuf messages are bytes. Everything
-// else is a group, whose elements are field 1, and the values of a map field 2.
+// else is a group, whose elements are field 1, and the values of a map field 2. A long container starts with
+// its size, in field 3.
 #pragma once
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <chrono>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <sstream>
-#include <stdexcept>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <type_traits>
 #include <utility>
 
 #include "base/result.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
-
-// A state is malformed or inconsistent.
-class StateError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
-template <typename... Args>
-void require_state(bool condition, fmt::format_string<Args...> format, Args&&... args) {
-  if (!condition) [[unlikely]] {
-    throw StateError(fmt::format(format, std::forward<Args>(args)...));
-  }
-}
 
 namespace state_codec {
 
@@ -53,7 +44,15 @@ constexpr uint32_t make_tag(uint32_t number, WireType type) {
   return (number << 3) | static_cast<uint32_t>(type);
 }
 
+inline constexpr uint32_t kSizeField = 3;
+
 struct RemovedField {};
+
+template <typename Getter>
+struct IndexedElements {
+  size_t count;
+  Getter get_element;
+};
 
 template <typename Container, typename Factory>
 struct ConstructedContainer {
@@ -71,11 +70,16 @@ concept Text = std::same_as<T, std::string> || std::same_as<T, std::string_view>
 template <typename T>
 concept Message = requires(const T& value) { value.SerializeAsString(); };
 template <typename T>
-concept RandomEngine = requires(T& value) { value.discard(1); };
+concept Engine = requires(T& value) { value.discard(1); };
 template <typename T>
-concept Nullable = kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>;
+concept Nullable =
+    kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr> || kIsInstance<T, std::unique_ptr>;
+template <typename T>
+concept Tuple = kIsInstance<T, std::pair> || kIsInstance<T, std::tuple>;
 template <typename T>
 concept Map = requires { typename T::mapped_type; };
+template <typename T>
+concept Reservable = requires(T& value) { value.reserve(1); };
 
 // What visit_state can use besides the call operator.
 struct Visitor {
@@ -86,24 +90,32 @@ struct Visitor {
   static ConstructedContainer<Container, Factory> construct_values(Container& map, Factory make_element) {
     return {map, std::move(make_element)};
   }
+  // For a table whose elements cannot move. `get_element(index)` appends the one that the reader asks for.
+  template <typename Getter>
+  static IndexedElements<Getter> index_elements(size_t count, Getter get_element) {
+    return {count, std::move(get_element)};
+  }
 };
 
 }  // namespace state_codec
 
 class StateWriter : public state_codec::Visitor {
  public:
-  static constexpr bool kIsReader = false;
-
   template <typename... Fields>
   void operator()(const Fields&... fields) {
     uint32_t number = 0;
     (write_field(++number, fields), ...);
   }
 
+  // For a step that needs a local variable of visit_state, and so cannot be in finish_restore.
+  static void run_if_reading(const auto& /*step*/) {}
+
   std::string take_bytes();
 
  private:
   using WireType = state_codec::WireType;
+
+  static constexpr size_t kMinAnnouncedSize = 16;
 
   template <typename T>
   void write_field(uint32_t number, const T& value) {
@@ -130,7 +142,7 @@ class StateWriter : public state_codec::Visitor {
       write_bytes(number, value);
     } else if constexpr (Message<T>) {
       write_bytes(number, value.SerializeAsString());
-    } else if constexpr (RandomEngine<T>) {
+    } else if constexpr (Engine<T>) {
       write_bytes(number, (std::ostringstream() << value).view());
     } else {
       append_varint(make_tag(number, WireType::kStartGroup));
@@ -141,10 +153,17 @@ class StateWriter : public state_codec::Visitor {
 
   template <typename T>
   void write_group(const T& value) {
-    if constexpr (state_codec::Nullable<T>) {
+    if constexpr (state_codec::Reservable<T>) {
+      if (value.size() >= kMinAnnouncedSize) write_varint(state_codec::kSizeField, value.size());
+    }
+    if constexpr (state_codec::kIsInstance<T, state_codec::IndexedElements>) {
+      for (size_t index = 0; index < value.count; ++index) (*this)(value.get_element(index));
+    } else if constexpr (std::invocable<const T&, StateWriter&>) {
+      value(*this);
+    } else if constexpr (state_codec::Nullable<T>) {
       if (value) (*this)(*value);
-    } else if constexpr (state_codec::kIsInstance<T, std::pair>) {
-      (*this)(value.first, value.second);
+    } else if constexpr (state_codec::Tuple<T>) {
+      std::apply(*this, value);
     } else if constexpr (state_codec::Map<T>) {
       for (const auto& [key, element] : value) (*this)(key, element);
     } else if constexpr (requires { value.begin(); }) {
@@ -178,8 +197,6 @@ class StateWriter : public state_codec::Visitor {
 // Throws StateError. A std::string_view that it reads points into its input.
 class StateReader : public state_codec::Visitor {
  public:
-  static constexpr bool kIsReader = true;
-
   explicit StateReader(std::string_view bytes);
 
   template <typename... Fields>
@@ -187,6 +204,8 @@ class StateReader : public state_codec::Visitor {
     uint32_t number = 0;
     ((seek_field(++number) ? read_field(fields) : void()), ...);
   }
+
+  static void run_if_reading(const auto& step) { step(); }
 
   // Skips the remaining fields, and checks that the input ends after them.
   void finish_input();
@@ -218,7 +237,7 @@ class StateReader : public state_codec::Visitor {
       value = read_bytes();
     } else if constexpr (Message<T>) {
       check_input(value.ParseFromString(read_value<std::string>()), "a malformed message");
-    } else if constexpr (RandomEngine<T>) {
+    } else if constexpr (Engine<T>) {
       check_input(!(std::istringstream(read_value<std::string>()) >> value).fail(), "a malformed engine");
     } else {
       const uint32_t number = tag_ >> 3;
@@ -240,12 +259,19 @@ class StateReader : public state_codec::Visitor {
   void read_group(T& value) {
     using namespace state_codec;
     if constexpr (kIsInstance<T, std::optional>) {
-      value = seek_field(1) ? T(read_value<typename T::value_type>()) : T();
-    } else if constexpr (kIsInstance<T, std::shared_ptr>) {
-      using Element = std::remove_const_t<typename T::element_type>;
-      value = seek_field(1) ? std::make_shared<Element>(read_value<Element>()) : nullptr;
-    } else if constexpr (kIsInstance<T, std::pair>) {
-      (*this)(value.first, value.second);
+      value.reset();
+      if (seek_field(1)) value = read_value<typename T::value_type>();
+    } else if constexpr (Nullable<T>) {
+      auto element =
+          seek_field(1) ? std::make_unique<std::remove_const_t<typename T::element_type>>() : nullptr;
+      if (element) read_field(*element);
+      value = std::move(element);
+    } else if constexpr (Tuple<T>) {
+      std::apply(*this, value);
+    } else if constexpr (std::invocable<T&, StateReader&>) {
+      value(*this);
+    } else if constexpr (kIsInstance<T, IndexedElements>) {
+      for (size_t index = 0; seek_field(1); ++index) read_field(value.get_element(index));
     } else if constexpr (kIsInstance<T, ConstructedContainer>) {
       read_map(value.container, value.make_element);
     } else if constexpr (Map<T>) {
@@ -260,7 +286,8 @@ class StateReader : public state_codec::Visitor {
 
   template <typename T>
   void read_map(T& map, const auto& make_element) {
-    map.erase(map.begin(), map.end());
+    map.clear();
+    read_size(map);
     while (seek_field(1)) {
       const auto [entry, is_new] = map.try_emplace(read_value<typename T::key_type>(), make_element());
       check_input(is_new && seek_field(2), "a repeated key, or a key without a value");
@@ -273,10 +300,19 @@ class StateReader : public state_codec::Visitor {
   void read_elements(T& container) {
     if constexpr (requires { container.clear(); }) {
       container.clear();
+      read_size(container);
       while (seek_field(1)) container.insert(container.end(), read_value<typename T::value_type>());
     } else {
+      read_size(container);
       for (auto& element : container) (*this)(element);
     }
+  }
+
+  template <typename T>
+  void read_size(T& container) {
+    if (!seek_field(state_codec::kSizeField)) return;
+    [[maybe_unused]] const size_t size = read_varint(bytes_.size() - input_.CurrentPosition());
+    if constexpr (state_codec::Reservable<T>) container.reserve(size);
   }
 
   bool seek_field(uint32_t number) const {

@@ -104,6 +104,7 @@ class RandomClient {
   // From now on, the padding is a row of `schema` and some random bytes.
   void set_schema(uint64_t schema) { schema_ = schema; }
 
+  void discard_state() { client_.discard_state(); }
   bool is_waiting() const { return checked_count_ < operations_.size(); }
 
   // Runs until the next round trip, on keys that start with `key_prefix`.
@@ -302,9 +303,24 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
 
 class ModelTest : public testing::TestWithParam<uint64_t> {};
 
+// Jobs, transfers and the clients' batches are unfinished.
+void upgrade_cache(CacheHarness& harness, std::deque<RandomClient>& clients) {
+  const std::string manifest = harness.save_manifest();
+  const uint64_t item_count = harness.get_usage().item_count;
+  const CacheCounters counters = harness.get_cache().get_counters();
+  for (RandomClient& client : clients) client.discard_state();
+  const Result<> restored = harness.restore_manifest(manifest);
+  ASSERT_TRUE(restored) << restored.error();
+  EXPECT_EQ(harness.get_usage().item_count, item_count);
+  EXPECT_EQ(harness.get_cache().get_counters().values, counters.values);
+}
+
 void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32_t key_count,
-                                 bool has_replicas = false) {
-  CacheHarness harness({.local_pages = kLocalPages, .remote_pages = 48, .seed = seed});
+                                 bool has_replicas = false, bool has_upgrades = false) {
+  CacheHarness harness({.local_pages = kLocalPages,
+                        .remote_pages = 48,
+                        .seed = seed,
+                        .compresses_values = has_upgrades && seed % 4 == 0});
   harness.get_network().set_faults(kFaults);
   Model model;
   std::deque<RandomClient> clients;
@@ -318,10 +334,12 @@ void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32
     for (uint64_t count = random() % 4; count > 0; --count) harness.run_maintenance_step();
     if (random() % 2 == 0) harness.get_network().deliver_transfer();
     if (random() % 50 == 0) trader.trade_once();
-    if (random() % 10'000 == 0) {
+    const bool is_flushing = random() % 10'000 == 0;
+    if (is_flushing) {
       TestClient(harness).flush_items();
       model.clear();
     }
+    if (has_upgrades && (is_flushing || random() % 150 == 0)) upgrade_cache(harness, clients);
   }
   EXPECT_GT(model.get_hit_count(), 5000);
   EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 500);
@@ -345,6 +363,12 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValueWithReplicas) {
 TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestChain) {
   const bool is_even = GetParam() % 2 == 0;
   run_interleaved_connections(GetParam(), is_even ? 30'000 : 15'000, is_even ? 800 : 2000);
+}
+
+TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValueAcrossUpgrades) {
+  const bool is_even = GetParam() % 2 == 0;
+  run_interleaved_connections(GetParam(), is_even ? 6000 : 15'000, is_even ? 4000 : 2000,
+                              /*has_replicas=*/GetParam() > 4, /*has_upgrades=*/true);
 }
 
 TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {

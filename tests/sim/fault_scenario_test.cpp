@@ -29,6 +29,20 @@ TEST_P(FaultScenarioTest, SeedReproducesTheRun) {
   EXPECT_NE(get_digest(7), get_digest(8));
 }
 
+// A member that is missing from a visit_state changes a later message. The random policy saves no state.
+TEST_P(FaultScenarioTest, UpgradesKeepThePromisesAndChangeNoMessage) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    const ScenarioResult result =
+        run_fault_scenario({.seed = seed, .policy = GetParam(), .upgrade_rate = 0.03});
+    EXPECT_EQ(result.violation, std::nullopt);
+    EXPECT_GT(result.upgrade_count, 10);
+    if (GetParam() == PolicyKind::kProduction) {
+      EXPECT_EQ(result.message_digest, run_fault_scenario({.seed = seed}).message_digest);
+    }
+  }
+}
+
 // With these seeds, a longer notice leaves a reload incomplete.
 TEST(FaultScenarioReloadTest, NoticesEndWithinTheSettleTime) {
   for (const uint64_t seed : {132U, 353U, 932U}) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "base/statistics/cause.h"
 
@@ -63,6 +64,16 @@ constexpr Counter get_miss_counter(Cause cause) {
 }
 
 struct CacheCounters {
+  // Each of the three groups of counters can grow at its end.
+  void visit_state(auto& visit) {
+    const auto get_group = [&](Counter first, Counter end) {
+      return std::span(values).first(static_cast<size_t>(end)).subspan(static_cast<size_t>(first));
+    };
+    visit(get_group(Counter::kGetHits, Counter::kExpiredItems),
+          get_group(Counter::kExpiredItems, Counter::kUnknownMisses),
+          get_group(Counter::kUnknownMisses, Counter::kCount));
+  }
+
   std::array<uint64_t, static_cast<size_t>(Counter::kCount)> values{};
 
   uint64_t operator[](Counter counter) const { return values[static_cast<size_t>(counter)]; }
@@ -84,6 +95,12 @@ struct CacheUsage {
     return live_bytes > 0
                ? 1 + (static_cast<double>(compression_saved_bytes) / static_cast<double>(live_bytes))
                : 1;
+  }
+
+  void visit_state(auto& visit) {
+    visit(local_pages, remote_pages, index_pages, free_local_pages, free_remote_pages, min_local_pages,
+          max_remote_pages, local_overhead_pages, remote_overhead_pages, index_bytes, item_count, live_bytes,
+          compression_saved_bytes, dictionary_bytes, dictionary_count, has_waiting_writer, has_slow_uploads);
   }
 
   uint32_t local_pages = 0;        // Held now, including index, free and not yet released pages.

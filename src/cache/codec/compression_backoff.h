@@ -31,8 +31,12 @@ class CompressionBackoff {
     state.skip_count = std::max(0, state.failure_count - kFailuresBeforeBackoff);
   }
 
+  void visit_state(auto& visit) { visit(states_); }
+
  private:
   struct State {
+    void visit_state(auto& visit) { visit(failure_count, skip_count); }
+
     uint16_t failure_count = 0;
     uint16_t skip_count = 0;
   };

@@ -36,6 +36,9 @@ class DictionaryManager {
   uint64_t get_max_sample_bytes() const { return schedule_.get_max_sample_bytes(); }
   bool is_training() const { return result_.valid(); }
 
+  // A training in progress is abandoned.
+  void visit_state(auto& visit) { visit(generation_, schedule_); }
+
  private:
   // The right to hold samples, which one tenant of the process has at a time.
   using TrainingPermit = std::unique_ptr<std::atomic_flag, void (*)(std::atomic_flag*)>;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "serialization/state_error.h"
+
 namespace memtide {
 
 void DictionaryTable::start_generation() {
@@ -48,6 +50,13 @@ void DictionaryTable::update_totals() {
   }
   dictionary_count_ = count;
   memory_bytes_ = bytes;
+}
+
+void DictionaryTable::finish_restore() {
+  const DictionaryId id = active_id_;
+  require_state(id == 0 || (id < kDictionaryIdCount && dictionaries_[id].encoder != nullptr),
+                "the active dictionary {} is missing", id);
+  update_totals();
 }
 
 }  // namespace memtide

@@ -19,6 +19,15 @@ struct Dictionary {
     return (encoder ? encoder->get_memory_bytes() : 0) + (decoder ? decoder->get_memory_bytes() : 0);
   }
 
+  void visit_state(auto& visit) {
+    std::string_view bytes = decoder ? decoder->get_bytes() : "";
+    size_t max_table_bytes = encoder ? encoder->get_max_table_bytes() : 0;
+    visit(bytes, max_table_bytes);
+    if (decoder || bytes.empty()) return;
+    decoder = std::make_unique<DecodingDictionary>(bytes);
+    if (max_table_bytes > 0) encoder = std::make_shared<EncodingDictionary>(bytes, max_table_bytes);
+  }
+
   std::shared_ptr<const EncodingDictionary> encoder;  // Shared with a training that compares against it.
   std::unique_ptr<const DecodingDictionary> decoder;
 };
@@ -44,6 +53,9 @@ class DictionaryTable {
   // Frees the encoders of `retired`, and the decoders of those that are not `referenced` by a record. Call it
   // one grace period after get_retired_mask, with `referenced` determined after that period.
   void release_dictionaries(DictionaryMask retired, DictionaryMask referenced);
+
+  void visit_state(auto& visit) { visit(active_id_, dictionaries_, generation_); }
+  void finish_restore();
 
  private:
   void update_totals();

@@ -7,6 +7,8 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "serialization/state_error.h"
+
 namespace memtide {
 namespace {
 
@@ -26,12 +28,18 @@ AesGcm::Nonce make_record_nonce(uint64_t sequence, uint32_t offset) {
 }  // namespace
 
 SealingKey::SealingKey() {
-  AesGcm::Key key{};
-  if (RAND_priv_bytes(key.data(), static_cast<int>(key.size())) != 1)
+  if (RAND_priv_bytes(key_.data(), static_cast<int>(key_.size())) != 1)
     throw std::runtime_error("OpenSSL: RAND_priv_bytes failed");
-  cipher_ = make_aes_gcm(key);
-  OPENSSL_cleanse(key.data(), key.size());
+  cipher_ = make_aes_gcm(key_);
 }
+
+SealingKey::SealingKey(std::string_view bytes) {
+  require_state(bytes.size() == key_.size(), "a key has {} bytes instead of {}", bytes.size(), key_.size());
+  std::memcpy(key_.data(), bytes.data(), key_.size());
+  cipher_ = make_aes_gcm(key_);
+}
+
+SealingKey::~SealingKey() { OPENSSL_cleanse(key_.data(), key_.size()); }
 
 RecordSealer::RecordSealer() : thread_number_(allocate_thread_number()) {}
 

@@ -14,6 +14,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
 
 #include "base/types.h"
 #include "crypto/aes_gcm.h"
@@ -27,10 +28,18 @@ inline constexpr uint32_t kSealTagBytes = AesGcm::kTagBytes;
 class SealingKey {
  public:
   SealingKey();
+  // Takes the result of get_bytes. Throws StateError for another length.
+  explicit SealingKey(std::string_view bytes);
+  ~SealingKey();
+  SealingKey(const SealingKey&) = delete;
+  SealingKey& operator=(const SealingKey&) = delete;
+
+  std::string_view get_bytes() const { return {reinterpret_cast<const char*>(key_.data()), key_.size()}; }
 
  private:
   friend class RecordSealer;
 
+  AesGcm::Key key_{};
   std::unique_ptr<const AesGcm> cipher_;
 };
 

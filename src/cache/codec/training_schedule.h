@@ -31,6 +31,11 @@ class TrainingSchedule {
   void record_outcome(const WriteTotals& totals, TrainingOutcome outcome);
   uint64_t get_max_sample_bytes() const { return max_sample_bytes_; }
 
+  void visit_state(auto& visit) {
+    visit(max_sample_bytes_, start_bytes_, due_bytes_, last_due_bytes_, interval_bytes_, is_compressible_,
+          window_start_, expected_ratio_, window_scale_, has_drifted_);
+  }
+
  private:
   void detect_drift(const WriteTotals& totals);
 

@@ -16,6 +16,8 @@ namespace memtide {
 
 // Of the written values that have been considered for compression.
 struct WriteTotals {
+  void visit_state(auto& visit) { visit(plain_bytes, stored_bytes); }
+
   uint64_t plain_bytes = 0;
   uint64_t stored_bytes = 0;
 };
@@ -51,6 +53,10 @@ class ValueCompressor {
 
   DictionaryTable& get_dictionaries() { return dictionaries_; }
   const DictionaryTable& get_dictionaries() const { return dictionaries_; }
+
+  void visit_state(auto& visit) {
+    visit(savings_, is_enabled_, max_training_bytes_, dictionaries_, totals_, recent_totals_);
+  }
 
  private:
   static constexpr uint32_t kSavingScale = 256;

@@ -81,7 +81,7 @@ char* prepend_varint(uint32_t value, char* end) {
 }  // namespace
 
 EncodingDictionary::EncodingDictionary(std::string_view bytes, size_t max_table_bytes)
-    : dictionary_(nullptr, &ZSTD_freeCDict) {
+    : max_table_bytes_(max_table_bytes), dictionary_(nullptr, &ZSTD_freeCDict) {
   ZSTD_compressionParameters parameters = ZSTD_getCParams(kDictionaryCompressionLevel, 0, bytes.size());
   const size_t entry_count = std::min(max_table_bytes / kBytesPerTableEntry, 2 * bytes.size());
   parameters.hashLog = parameters.chainLog = std::max<unsigned>(std::bit_width(entry_count / 2), kMinHashLog);
@@ -92,7 +92,8 @@ EncodingDictionary::EncodingDictionary(std::string_view bytes, size_t max_table_
 
 DecodingDictionary::DecodingDictionary(std::string_view bytes)
     : serial_(take_dictionary_serial()),
-      dictionary_(ZSTD_createDDict(bytes.data(), bytes.size()), &ZSTD_freeDDict) {
+      bytes_(bytes),
+      dictionary_(ZSTD_createDDict_byReference(bytes_.data(), bytes_.size()), &ZSTD_freeDDict) {
   if (dictionary_ == nullptr) throw std::runtime_error("ZSTD_createDDict failed");
 }
 

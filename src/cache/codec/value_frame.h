@@ -13,6 +13,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/types.h"
@@ -47,8 +48,10 @@ class EncodingDictionary {
   EncodingDictionary(std::string_view bytes, size_t max_table_bytes);
   const ZSTD_CDict* get() const { return dictionary_.get(); }
   size_t get_memory_bytes() const { return ZSTD_sizeof_CDict(get()); }
+  size_t get_max_table_bytes() const { return max_table_bytes_; }
 
  private:
+  const size_t max_table_bytes_;
   std::unique_ptr<ZSTD_CDict, decltype(&ZSTD_freeCDict)> dictionary_;
 };
 
@@ -56,12 +59,14 @@ class DecodingDictionary {
  public:
   explicit DecodingDictionary(std::string_view bytes);
   const ZSTD_DDict* get() const { return dictionary_.get(); }
-  size_t get_memory_bytes() const { return ZSTD_sizeof_DDict(get()); }
+  size_t get_memory_bytes() const { return ZSTD_sizeof_DDict(get()) + bytes_.size(); }
+  std::string_view get_bytes() const { return bytes_; }
   // Nonzero, and unique in the process.
   uint64_t get_serial() const { return serial_; }
 
  private:
   const uint64_t serial_;
+  const std::string bytes_;
   std::unique_ptr<ZSTD_DDict, decltype(&ZSTD_freeDDict)> dictionary_;
 };
 
@@ -84,6 +89,8 @@ struct CompressionSummary {
   ValueFrame describe_frame(uint32_t stored_bytes) const {
     return {stored_bytes + saved_bytes, static_cast<DictionaryId>(std::countr_zero(dictionary_mask))};
   }
+
+  void visit_state(auto& visit) { visit(saved_bytes, dictionary_mask); }
 
   uint32_t saved_bytes = 0;
   DictionaryMask dictionary_mask = 0;

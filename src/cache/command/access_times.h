@@ -51,6 +51,9 @@ class AccessTimes {
   // `cas` is the token of the key's item. Starts the recording of reads.
   uint32_t get_idle_seconds(uint64_t key_hash, uint64_t cas, TimePoint now, UnixSeconds unix_now);
 
+  // Without the table of reads, whose size follows the tenant's.
+  void visit_state(auto& visit) { visit(start_time_, records_reads_); }
+
  private:
   // The tokens of different workers interleave.
   struct alignas(kCacheLineBytes) Sequence {

@@ -59,6 +59,12 @@ class EvictionPolicy {
   // Forgets all keys, after the cache has dropped all items.
   void clear();
 
+  // Without the few events that have not been applied.
+  void visit_state(auto& visit) {
+    visit(rules_, epoch_, keeps_unread_writes_, requires_lru_, min_write_lifetime_, fallback_end_epoch_,
+          renewal_end_epoch_, reference_lifetime_, lru_lifetime_, now_, table_);
+  }
+
  private:
   // A rule of at most 0 is an offset. A positive rule is the most renewals that an item gets.
   using Rule = int8_t;

@@ -78,6 +78,8 @@ class KeySampler {
     }
   }
 
+  void visit_state(auto& visit) { visit(rejected_counts_, filter_, levels_); }
+
  private:
   // A blocked Bloom filter of the followed keys, with under 5% false positives.
   static constexpr size_t kFilterWordCount = kMaxSlotCount / 8;

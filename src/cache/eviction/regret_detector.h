@@ -25,6 +25,8 @@ class RegretDetector {
     return is_significant;
   }
 
+  void visit_state(auto& visit) { visit(regret_, variance_); }
+
  private:
   double regret_ = 0;  // In misses.
   double variance_ = 0;

@@ -42,6 +42,10 @@ constexpr int get_first_age(int age_bin) {
 inline constexpr int kAgeBinCount = get_age_bin(kMaxLifetime);
 
 struct AgeBin {
+  void visit_state(auto& visit) {
+    visit(exposure_count, exposure_bytes, end_count, read_count, current_bytes);
+  }
+
   // Decaying counts of samples. They are not weighted, since only their ratios are used.
   float exposure_count = 0;  // One for each epoch that an interval entered at this age.
   float exposure_bytes = 0;

@@ -39,10 +39,25 @@ class ShadowTable {
   // Forgets the keys, but not the histograms.
   void remove_all_keys();
 
+  void visit_state(auto& visit) {
+    visit(log_, log_indexes_, slot_count_, entry_counts_, epoch_, now_, lru_capacity_bytes_, lru_bytes_,
+          lru_tail_index_, sampler_, histograms_, regret_detector_, single_read_detector_);
+  }
+
  private:
   struct Entry {
     bool is_removed() const { return item_bytes == 0; }
     double get_weighted_bytes() const { return item_bytes * get_level_weight(level); }
+
+    void visit_state(auto& visit) {
+      uint32_t byte_count = item_bytes;
+      uint32_t class_field = item_class;
+      uint32_t lru_field = is_in_lru;
+      visit(key, expiry, byte_count, class_field, lru_field, epoch, key_level, level);
+      item_bytes = byte_count;
+      item_class = class_field;
+      is_in_lru = lru_field;
+    }
 
     KeyFingerprint key;
     UnixSeconds expiry;

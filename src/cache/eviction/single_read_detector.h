@@ -40,6 +40,11 @@ class SingleReadDetector {
     return is_detected;
   }
 
+  void visit_state(auto& visit) {
+    visit(has_read_, had_read_, write_weight_, recent_read_weight_, first_read_weight_, second_read_weight_,
+          sample_count_);
+  }
+
  private:
   // A late first read, in this epoch and in the previous one.
   bool has_read_ = false;

@@ -10,6 +10,8 @@
 #include <ranges>
 #include <utility>
 
+#include "serialization/state_error.h"
+
 namespace memtide {
 namespace {
 
@@ -320,6 +322,48 @@ std::vector<uint32_t> Index::migrate_shard(uint32_t max_block_count,
     previous_table_ = std::exchange(table_, std::move(next_table_));
   }
   return {blocks.begin(), blocks.end()};
+}
+
+std::vector<uint32_t> Index::list_held_blocks() const {
+  const std::span held_blocks = std::span(table_->blocks).subspan(table_->released_block_count);
+  std::vector<uint32_t> blocks(held_blocks.begin(), held_blocks.end());
+  if (is_resizing()) blocks.insert(blocks.end(), next_table_->blocks.begin(), next_table_->blocks.end());
+  return blocks;
+}
+
+uint64_t Index::find_last_cas_token() const {
+  return std::ranges::max(locks_ | std::views::transform(&ShardLock::get_last_cas_token));
+}
+
+void Index::restore_tables(uint64_t last_cas_token) {
+  for (ShardLock& lock : locks_) lock.take_cas_token(last_cas_token);
+  const uint32_t migrated_count = table_->migrated_shard_count;
+  require_state(migrated_count < (is_resizing() ? geometry_.shard_count : 1) &&
+                    block_count_ < (1U << kSegmentIdBits) &&
+                    (!is_resizing() ||
+                     (next_table_->migrated_shard_count == 0 && next_table_->released_block_count == 0)),
+                "the index has {} migrated shards and {} blocks", migrated_count, block_count_.load());
+  restore_table(*table_, migrated_count, geometry_.shard_count, 0);
+  if (!is_resizing()) return;
+  restore_table(*next_table_, 0, migrated_count, block_count_ + (kMaxEnlargement * table_->blocks.size()));
+  table_->successor = next_table_.get();
+}
+
+void Index::restore_table(Table& table, uint32_t first_shard, uint32_t end_shard,
+                          size_t max_block_count) const {
+  require_state(table.first_buckets.size() == geometry_.shard_count + 1 &&
+                    table.released_block_count <= table.blocks.size(),
+                "a table of the index does not have {} shards", geometry_.shard_count);
+  const uint64_t bucket_count = table.blocks.size() << block_shift_;
+  for (uint32_t shard = first_shard; shard < end_shard; ++shard) {
+    const auto [first, count] = table.get_range(shard);
+    require_state(count >= IndexGeometry::kMinBucketsPerShard && count <= bucket_count &&
+                      first >= table.released_block_count << block_shift_ && first <= bucket_count - count,
+                  "shard {} of the index lies outside its blocks", shard);
+  }
+  table.block_addresses = std::vector<std::atomic<Bucket*>>(std::max(max_block_count, table.blocks.size()));
+  for (size_t index = 0; index < table.blocks.size(); ++index)
+    table.block_addresses[index] = reinterpret_cast<Bucket*>(get_block_address(table.blocks[index]));
 }
 
 }  // namespace memtide

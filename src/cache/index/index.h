@@ -45,7 +45,8 @@ struct IndexGeometry {
 
 class Index {
  public:
-  // Block number n is at `base` + n * block_bytes. `blocks` has get_min_block_count elements.
+  // Block number n is at `base` + n * block_bytes. `blocks` has get_min_block_count elements, or none
+  // if the state is restored next.
   Index(IndexGeometry geometry, char* base, std::span<const uint32_t> blocks);
 
   const IndexGeometry& get_geometry() const { return geometry_; }
@@ -130,6 +131,15 @@ class Index {
                                       absl::FunctionRef<int64_t(IndexEntry)> get_rank,
                                       absl::FunctionRef<void(IndexEntry)> on_drop);
 
+  // The buckets stay where they are, and a resize continues.
+  void visit_state(auto& visit) {
+    uint64_t last_cas_token = find_last_cas_token();
+    visit(*table_, next_table_, block_count_, last_cas_token);
+    visit.run_if_reading([&] { restore_tables(last_cas_token); });
+  }
+  // Of both tables.
+  std::vector<uint32_t> list_held_blocks() const;
+
  private:
   // The buckets of one shard.
   struct BucketRange {
@@ -145,6 +155,11 @@ class Index {
         return {uint64_t{shard} * buckets_per_shard, buckets_per_shard};
       }
       return {first_buckets[shard], first_buckets[shard + 1] - first_buckets[shard]};
+    }
+
+    void visit_state(auto& visit) {
+      visit(buckets_per_shard, regular_shard_count, first_buckets, migrated_shard_count, blocks,
+            released_block_count);
     }
 
     uint32_t buckets_per_shard = 0;
@@ -194,6 +209,10 @@ class Index {
   size_t copy_entries(std::span<IndexSlot* const> slots);
   // Returns false if that shard is large enough for any likely set of tags.
   bool enlarge_shard(size_t entry_count);
+  uint64_t find_last_cas_token() const;
+  void restore_tables(uint64_t last_cas_token);
+  // The shards from `first_shard` up to `end_shard` are in `table`.
+  void restore_table(Table& table, uint32_t first_shard, uint32_t end_shard, size_t max_block_count) const;
   void append_block(Table& table, uint32_t block) const;
   IndexSlot* find_empty_slot(const Table& table, uint32_t shard, Tag tag);
   IndexSlot* vacate_slot(const Table& table, uint32_t shard, Bucket& bucket, int move_count);

@@ -23,6 +23,7 @@ class alignas(kCacheLineBytes) ShardLock {
   uint64_t take_cas_token(uint64_t min_token) {
     return last_cas_token_ = std::max(min_token, last_cas_token_ + 1);
   }
+  uint64_t get_last_cas_token() const { return last_cas_token_; }
 
  private:
   void wait_and_lock();

@@ -25,6 +25,8 @@ struct CacheCallbacks {
   std::function<void(std::vector<PageIndex>)> return_local_pages = [](const auto&) {};
   // Pages given up after release_remote_pages, and replica pages that are not needed.
   std::function<void(std::vector<RemotePage>)> return_remote_pages = [](const auto&) {};
+  // While a manifest is restored. Returns null if the session with that lender has ended.
+  std::function<std::shared_ptr<Lender>(Incarnation)> find_lender = [](Incarnation) { return nullptr; };
 };
 
 // The heap memory that a server's tenants share for the metadata of borrowed memory. See BorrowedMetadata.

@@ -67,4 +67,25 @@ void ChainTable::free_released_chains(ReclamationEpochs& epochs, absl::FunctionR
   }
 }
 
+void ChainTable::restore_chains(SegmentId end_segment_id) {
+  uint64_t byte_count = 0;
+  for (ChainId id = 0; id < chains_.size(); ++id) {
+    Chain& chain = chains_[id];
+    chain.table = this;
+    chain.id = id;
+    for (const Chunk& chunk : chain.chunks)
+      require_state(chunk.segment >= kFirstSegmentId && chunk.segment < end_segment_id,
+                    "chain {} has a chunk in the unknown segment {}", id, chunk.segment);
+    const bool is_referenced = chain.reference_count > 0;
+    chain.reference_count.store(is_referenced ? 1 : 0, std::memory_order_relaxed);
+    if (!is_referenced && chain.chunks.empty()) {
+      free_chains_.push_back(&chain);
+      continue;
+    }
+    byte_count += count_heap_bytes(chain);
+    if (!is_referenced) release_chain(chain);
+  }
+  byte_count_ = byte_count;
+}
+
 }  // namespace memtide

@@ -28,6 +28,8 @@ class ChainTable;
 struct Chunk {
   SegmentHandle get_segment() const { return {segment, sequence}; }
 
+  void visit_state(auto& visit) { visit(sequence, segment, offset, value_offset, value_bytes); }
+
   uint64_t sequence = 0;  // Of the segment, which may have been dropped and its id reused.
   SegmentId segment = 0;
   uint32_t offset = 0;  // Of the chunk's record.
@@ -60,6 +62,12 @@ struct Chain {
   Chunks::iterator find_chunk(uint32_t value_offset) {
     return std::ranges::upper_bound(
         chunks, value_offset, {}, [](const Chunk& chunk) { return chunk.value_offset + chunk.value_bytes; });
+  }
+
+  void visit_state(auto& visit) {
+    visit(reference_count, hash, key, value_bytes, client_flags, chunks, cas, update_bytes, expiry, read_time,
+          append_time, compression, write_epoch, is_stale, has_recache_winner, is_evicted, is_lost,
+          was_indexed);
   }
 
   // Constant while the chain has a reference.
@@ -132,6 +140,11 @@ class ChainTable {
   // Maintenance. Calls `on_free` for each released chain after a grace period, and then frees it.
   void free_released_chains(ReclamationEpochs& epochs, absl::FunctionRef<void(Chain&)> on_free);
   bool has_deferred_chains() const { return deferred_chains_ != nullptr; }
+
+  void visit_state(auto& visit) { visit(chains_); }
+  // Call after visit_state has restored the table. Each chain that had references gets one. Throws StateError
+  // unless all chunks are in segments below `end_segment_id`.
+  void restore_chains(SegmentId end_segment_id);
 
  private:
   StableTable<Chain> chains_;

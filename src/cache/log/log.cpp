@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.h"
 #include "base/prefetch.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
 namespace {
@@ -30,6 +31,7 @@ Log::Log(const Geometry& geometry, const PageArena& arena, ReclamationEpochs& ep
          std::span<const PageIndex> pages, uint32_t worker_count)
     : geometry_(geometry),
       base_(arena.get_page(0)),
+      max_page_count_(arena.get_max_page_count()),
       segment_shift_(std::countr_zero(geometry.segment_bytes)),
       epochs_(epochs),
       head_sets_(kCleanerHeadSetCount + worker_count),
@@ -517,6 +519,95 @@ bool Log::move_directory_slot(SlotIndex slot, uint32_t retained_slot_count) {
 bool Log::is_draining(const Segment& segment) const {
   const std::scoped_lock lock(mutex_);
   return allocator_.get_draining_pages().contains(geometry_.get_page(segment.slot));
+}
+
+std::vector<std::vector<SegmentId>> Log::list_heads() const {
+  std::vector<std::vector<SegmentId>> head_ids;
+  for (const HeadSet& set : head_sets_) {
+    std::vector<SegmentId>& ids = head_ids.emplace_back();
+    for (const Segment* head : std::span(set.heads).first(set.head_count)) ids.push_back(head->id);
+  }
+  return head_ids;
+}
+
+void Log::restore_segments(const std::vector<std::vector<SegmentId>>& head_ids) {
+  allocator_.visit_slots([&](SlotIndex slot, SlotOwner owner) {
+    require_state(geometry_.get_page(slot) < max_page_count_, "slot {} lies outside the arena", slot);
+    if (owner == kIndexSlot) {
+      ++index_slot_count_;
+    } else if (owner == kDirectorySlot) {
+      directories_.add_slot(slot);
+    } else if (owner != kFreeSlot) {
+      const Segment* segment =
+          owner >= kFirstSegmentId && owner < get_end_id() ? &get_segment(owner) : nullptr;
+      require_state(segment != nullptr && segment->state == SegmentState::kLocal && !segment->is_freed &&
+                        segment->slot == slot,
+                    "segment {} is not in its slot {}", owner, slot);
+    }
+  });
+  cancel_drain();
+  for (SegmentId id = kFirstSegmentId; id < get_end_id(); ++id) {
+    get_segment(id).id = id;
+    restore_segment(get_segment(id));
+  }
+  // The heads of further workers stay sealed.
+  for (size_t index = 0; index < std::min(head_ids.size(), head_sets_.size()); ++index) {
+    HeadSet& set = head_sets_[index];
+    for (const SegmentId id : head_ids[index]) {
+      require_state(id < get_end_id() && get_address(id) != nullptr && get_segment(id).is_sealed() &&
+                        get_segment(id).key == kNoSharedId && set.head_count < kMaxHeadCount,
+                    "segment {} cannot be open", id);
+      Segment& head = get_segment(id);
+      head.write_offset = head.get_used_bytes();
+      head.seal_grace_period = 0;
+      set.heads[set.head_count++] = &head;
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  update_head_limit();
+}
+
+void Log::restore_segment(Segment& segment) {
+  const SegmentState state = segment.state;
+  require_state(state <= SegmentState::kDropped && segment.kind <= SegmentKind::kOverflow &&
+                    segment.sequence < next_sequence_ &&
+                    segment.get_used_bytes() <= geometry_.segment_bytes &&
+                    segment.remote_copy_count <= kMaxRemoteCopyCount,
+                "segment {} is malformed", segment.id);
+  directories_.restore_directory(segment);
+  if (state == SegmentState::kFree || segment.is_freed) {
+    segment.state = SegmentState::kFree;
+    segment.key = kNoSharedId;
+    segment.remote_copy_count = segment.saved_bytes = segment.dictionary_mask = 0;
+    segment.maintenance.is_listed = false;
+    directories_.free_directory(segment);
+    return free_segments_.push_back(&segment);
+  }
+  segment.write_offset |= Segment::kSealedFlag;
+  segment.seal_grace_period = epochs_.start_grace_period();
+  for (uint32_t mask = segment.dictionary_mask; mask != 0; mask &= mask - 1)
+    ++segment_counts_by_dictionary_[std::countr_zero(mask)];
+  if (state == SegmentState::kDropped) {
+    segment.is_retired = true;
+    segment.maintenance.is_listed = false;
+    changes_.dropped.push_back(&segment);
+  } else if (state == SegmentState::kLocal) {
+    require_state(allocator_.find_owner(segment.slot) == segment.id, "segment {} has no slot", segment.id);
+    if (is_live(segment)) get_slot_number(segment.id) = segment.slot + 1;
+    if (!segment.maintenance.is_listed) changes_.opened.push_back(&segment);
+  } else {
+    require_state(
+        segment.remote_copy_count > 0 && segment.key != kNoSharedId && segment.directory.max_record_count > 0,
+        "the remote segment {} lacks a copy, a key or a directory", segment.id);
+  }
+}
+
+void Log::verify_index_blocks(std::vector<SlotIndex> blocks) const {
+  std::ranges::sort(blocks);
+  require_state(blocks.size() == index_slot_count_ && std::ranges::adjacent_find(blocks) == blocks.end() &&
+                    std::ranges::all_of(
+                        blocks, [&](SlotIndex slot) { return allocator_.find_owner(slot) == kIndexSlot; }),
+                "the {} blocks of the index differ from its {} slots", blocks.size(), index_slot_count_);
 }
 
 }  // namespace memtide

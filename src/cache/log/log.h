@@ -92,6 +92,7 @@ class Log {
     std::vector<SegmentHandle> uncleaned;  // Local, and a recall has taken their last remote copy.
   };
 
+  // `pages` is empty if the state is restored next.
   Log(const Geometry& geometry, const PageArena& arena, ReclamationEpochs& epochs,
       std::span<const PageIndex> pages, uint32_t worker_count);
 
@@ -220,6 +221,16 @@ class Log {
   bool move_directory_slot(SlotIndex slot, uint32_t retained_slot_count);
   bool is_draining(const Segment& segment) const;
 
+  // Every grace period counts as elapsed, and a segment that has not been published as freed. The RemoteTier
+  // restores the lenders and the keys.
+  void visit_state(auto& visit) {
+    std::vector<std::vector<SegmentId>> head_ids = list_heads();
+    visit(segments_, allocator_, directories_, first_live_sequence_, next_sequence_, head_ids);
+    visit.run_if_reading([&] { restore_segments(head_ids); });
+  }
+  // Throws StateError unless these are exactly the slots of the index.
+  void verify_index_blocks(std::vector<SlotIndex> blocks) const;
+
  private:
   struct alignas(kCacheLineBytes) HeadSet {
     std::array<std::atomic<Segment*>, kMaxHeadCount> heads{};
@@ -241,6 +252,11 @@ class Log {
   Segment* find_head(const Placement& placement);
   Reservation try_reserve(Segment& segment, uint32_t min_bytes, uint32_t max_bytes) const;
 
+  // By head set.
+  std::vector<std::vector<SegmentId>> list_heads() const;
+  void restore_segments(const std::vector<std::vector<SegmentId>>& head_ids);
+  void restore_segment(Segment& segment);
+
   // These require the mutex.
   void update_head_limit();
   uint32_t get_client_slot_count() const;
@@ -254,6 +270,7 @@ class Log {
 
   const Geometry geometry_;
   char* const base_;
+  const uint32_t max_page_count_;
   const int segment_shift_;
   ReclamationEpochs& epochs_;
   StableTable<Segment> segments_{kMaxSegmentCount};

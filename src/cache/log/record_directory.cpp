@@ -10,6 +10,7 @@
 #include "base/hash.h"
 
 #include "base/prefetch.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
 namespace {
@@ -308,6 +309,20 @@ void RecordDirectories::remove_slot(SlotIndex slot) {
   slots_by_used_bytes_.erase(std::pair(0U, slot));
   --slot_count_;
   update_spare_space();
+}
+
+void RecordDirectories::restore_directory(Segment& segment) {
+  const DirectoryLocation location = segment.directory;
+  if (location.max_record_count == 0) return;
+  const std::scoped_lock lock(mutex_);
+  const auto slot = slots_.find(location.slot);
+  const uint32_t byte_count = count_directory_bytes(std::min(location.max_record_count, slot_bytes_));
+  require_state(slot != slots_.end() && uint64_t{location.offset} + byte_count <= slot_bytes_ &&
+                    location.record_count <= location.max_record_count &&
+                    slot->second.segments.emplace(location.offset, &segment).second,
+                "the directory of segment {} lies outside the directory slots", segment.id);
+  add_used_bytes(location.slot, byte_count);
+  ++directory_count_;
 }
 
 }  // namespace memtide

@@ -123,6 +123,11 @@ class RecordDirectories {
   // take `target`, if `slot` is no longer a metadata slot.
   bool replace_slot(SlotIndex slot, SlotIndex target);
 
+  void visit_state(auto& visit) { visit(stale_tokens_); }
+  void finish_restore() { stale_count_ = stale_tokens_.size(); }
+  // Registers the directory that a restored segment has, if any. Its slot has been added.
+  void restore_directory(Segment& segment);
+
  private:
   struct Slot {
     absl::btree_map<uint32_t, Segment*> segments;  // By the offset of their directories.

@@ -59,6 +59,8 @@ inline constexpr uint32_t kMaxRemoteCopyCount = 2;
 struct RemoteCopy {
   bool operator==(const RemoteCopy&) const = default;
 
+  void visit_state(auto& visit) { visit(lender, slot, generation); }
+
   SharedId lender = kNoSharedId;
   SlotIndex slot = 0;
   LeaseGeneration generation = 0;
@@ -66,6 +68,8 @@ struct RemoteCopy {
 
 // A range of a metadata slot. See RecordDirectories.
 struct DirectoryLocation {
+  void visit_state(auto& visit) { visit(slot, offset, max_record_count, record_count); }
+
   SlotIndex slot = 0;
   uint32_t offset = 0;
   uint32_t max_record_count = 0;  // 0 if the segment has no directory.
@@ -100,6 +104,21 @@ struct alignas(kCacheLineBytes) Segment {
     if (remote_copy_count < kMaxRemoteCopyCount) return false;
     unreadable_copy_index = index;
     return true;
+  }
+
+  // A scan that is in progress or has left a list is repeated.
+  UnixSeconds get_restored_scan_time() const {
+    if (maintenance.is_claimed) return 0;
+    const std::vector<ExpiringRecord>& records = maintenance.expiring_records;
+    return std::min(expiry_scan_time.load(), records.empty() ? kNeverExpires : records.back().expiry);
+  }
+  void visit_state(auto& visit) {
+    UnixSeconds scan_time = get_restored_scan_time();
+    visit(sequence, deadline, slot, state, kind, drop_cause, is_freed, key, remote_copy_count, remote_copies,
+          directory, write_offset, saved_bytes, dictionary_mask, scan_time, has_chunk, has_marked_record,
+          has_unreadable_record, dead_bytes, entry_count, maintenance.is_listed, maintenance.queue_position,
+          read_weight);
+    visit.run_if_reading([&] { expiry_scan_time = scan_time; });
   }
 
   // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
@@ -166,6 +185,8 @@ static_assert(sizeof(Segment) <= 4 * kCacheLineBytes);
 
 // Identifies one use of a segment id, for work that can outlast it.
 struct SegmentHandle {
+  void visit_state(auto& visit) { visit(id, sequence); }
+
   SegmentId id = 0;
   uint64_t sequence = 0;
 };

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -58,6 +59,36 @@ class SharedTable {
       free_ids_.push_back(id);
       return true;
     });
+  }
+
+  // Saves `encode(object)` of each referenced object, and restores `decode` of that under the same id. The
+  // holders then call restore_reference, and one of them release_unreferenced_objects.
+  template <typename Encoded>
+  void visit_objects(auto& visit, const auto& encode, const auto& decode) {
+    std::vector<std::optional<Encoded>> objects(entries_.size());
+    for (SharedId id = 0; id < objects.size(); ++id) {
+      if (entries_[id].reference_count > 0) objects[id] = encode(*entries_[id].object);
+    }
+    visit(objects);
+    visit.run_if_reading([&] {
+      for (const std::optional<Encoded>& object : objects) {
+        Entry* entry = entries_.add_element();
+        require_state(entry != nullptr, "there are {} shared objects", objects.size());
+        if (object) entry->object = decode(*object);
+      }
+    });
+  }
+  void restore_reference(SharedId id) {
+    require_state(id < entries_.size() && entries_[id].object != nullptr, "the key or lender {} is missing",
+                  id);
+    ++entries_[id].reference_count;
+  }
+  void release_unreferenced_objects() {
+    for (SharedId id = 0; id < entries_.size(); ++id) {
+      if (entries_[id].reference_count > 0) continue;
+      entries_[id].object.reset();
+      free_ids_.push_back(id);
+    }
   }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "serialization/state_error.h"
+
 namespace memtide {
 
 void SlotAllocator::add_page(PageIndex page) {
@@ -68,6 +70,30 @@ void SlotAllocator::set_allocatable(PageIndex page, bool is_allocatable) {
     free_count_ -= allocatable_pages_.erase({count, page}) * count;
   } else if (count > 0 && allocatable_pages_.emplace(count, page).second) {
     free_count_ += count;
+  }
+}
+
+void SlotAllocator::finish_restore() {
+  for (const PageIndex page : draining_pages_)
+    require_state(pages_.contains(page), "the draining page {} is missing", page);
+  for (auto& [index, page] : pages_) {
+    require_state(page.owners.size() == slots_per_page_ && index < UINT32_MAX / slots_per_page_,
+                  "page {} does not have {} slots", index, slots_per_page_);
+    std::ranges::replace(page.owners, kPendingSlot, kFreeSlot);
+    page.free_count = std::ranges::count(page.owners, kFreeSlot);
+    all_free_count_ += page.free_count;
+    if (page.free_count > 0 && !draining_pages_.contains(index)) set_allocatable(index, true);
+  }
+}
+
+std::optional<SlotOwner> SlotAllocator::find_owner(SlotIndex slot) const {
+  const auto page = pages_.find(slot / slots_per_page_);
+  return page == pages_.end() ? std::nullopt : std::optional(page->second.owners[slot % slots_per_page_]);
+}
+
+void SlotAllocator::visit_slots(absl::FunctionRef<void(SlotIndex, SlotOwner)> visit) const {
+  for (const auto& [index, page] : pages_) {
+    for (SlotIndex slot = index * slots_per_page_; const SlotOwner owner : page.owners) visit(slot++, owner);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <optional>
@@ -50,8 +51,17 @@ class SlotAllocator {
   // Up to `max_count` empty pages that are not draining, starting with the last that would be filled.
   std::vector<PageIndex> list_empty_pages(uint32_t max_count) const;
 
+  // The pending slots become free.
+  void visit_state(auto& visit) { visit(pages_, draining_pages_); }
+  void finish_restore();
+  // Nothing for a slot of another page.
+  std::optional<SlotOwner> find_owner(SlotIndex slot) const;
+  void visit_slots(absl::FunctionRef<void(SlotIndex, SlotOwner)> visit) const;
+
  private:
   struct Page {
+    void visit_state(auto& visit) { visit(owners); }
+
     absl::InlinedVector<SlotOwner, 4> owners;
     uint32_t free_count = 0;
   };

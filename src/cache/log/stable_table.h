@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/system/mapped_region.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
 
@@ -29,6 +30,13 @@ class StableTable {
     if (size_ == max_size_) return nullptr;
     if (size_ % kBlockSize == 0) get_block(size_) = new Block;
     return &(*this)[size_++];
+  }
+
+  void visit_state(auto& visit) {
+    visit(visit.index_elements(size_, [this](size_t index) -> Element& {
+      require_state(index < size_ || add_element() != nullptr, "a table has over {} elements", max_size_);
+      return (*this)[index];
+    }));
   }
 
  private:

@@ -28,9 +28,15 @@ class CompressionMaintainer {
   // Takes about as long as compressing 32 KiB, or one larger value.
   MaintenanceStatus run_step(const MaintenanceConditions& conditions, ThreadState& state);
 
+  void visit_state(auto& visit) {
+    visit(open_segments_, new_cursors_, other_cursors_, backoffs_, dictionary_id_, is_needed_);
+  }
+
  private:
   // The next record of a segment.
   struct Cursor {
+    void visit_state(auto& visit) { visit(segment, offset, has_new_values); }
+
     SegmentHandle segment;
     uint32_t offset = 0;
     bool has_new_values = false;  // It is a client's segment, on its first visit.

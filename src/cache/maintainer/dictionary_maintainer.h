@@ -23,9 +23,13 @@ class DictionaryMaintainer {
   // Thread-safe.
   uint32_t get_slot_count(uint32_t local_count) const;
 
+  void visit_state(auto& visit) { visit(manager_, older_mark_, newer_mark_); }
+
  private:
   // A point in the history of the tenant's writes.
   struct WriteMark {
+    void visit_state(auto& visit) { visit(plain_bytes, sequence, time); }
+
     uint64_t plain_bytes = 0;  // As in WriteTotals.
     uint64_t sequence = 0;     // Of the next segment.
     TimePoint time = TimePoint::min();

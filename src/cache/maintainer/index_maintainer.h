@@ -26,6 +26,9 @@ class IndexMaintainer {
   // Thread-safe. Reports a failed insertion. Returns false if the writer should evict an entry.
   bool request_growth();
 
+  // A sweep starts again.
+  void visit_state(auto& visit) { visit(sizer_); }
+
  private:
   MaintenanceStatus start_due_resize(const MaintenanceConditions& conditions);
   MaintenanceStatus run_resize_step(const MaintenanceConditions& conditions, ThreadState& state);

@@ -34,9 +34,13 @@ class IndexSizer {
   // The blocks that the index would give up with `entry_count` entries and no free pages.
   uint32_t count_excess_blocks(double entry_count) const;
 
+  void visit_state(auto& visit) { visit(block_count_, headroom_, base_entry_count_, peak_, overflow_); }
+
  private:
   // The tenant when it last had more entries than ever since the index last shrank.
   struct Peak {
+    void visit_state(auto& visit) { visit(time, epoch, entry_count, capacity_count); }
+
     TimePoint time;
     eviction::EvictionEpoch epoch = 0;
     double entry_count = 0;
@@ -45,6 +49,8 @@ class IndexSizer {
 
   // The index when it last had a full shard.
   struct Overflow {
+    void visit_state(auto& visit) { visit(block_count, entry_count); }
+
     uint32_t block_count = 0;
     double entry_count = 0;
   };

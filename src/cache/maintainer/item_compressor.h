@@ -19,6 +19,8 @@ namespace memtide {
 class ItemCompressor {
  public:
   struct Backoffs {
+    void visit_state(auto& visit) { visit(plain, outdated); }
+
     CompressionBackoff plain;
     CompressionBackoff outdated;  // For values that use a retired dictionary, or none.
   };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "serialization/state_error.h"
+
 namespace memtide {
 namespace {
 
@@ -317,6 +319,38 @@ void LeasedPages::remove_unused_lenders() {
     log_.get_lenders().release_reference(lender.id);
     return true;
   });
+}
+
+void LeasedPages::finish_restore() {
+  for (auto& [incarnation, held] : lenders_) {
+    LenderPages& lender = held;
+    log_.get_lenders().restore_reference(lender.id);
+    lender.lender = log_.get_lenders().get_object(lender.id);
+    require_state(lender.lender->get_incarnation() == incarnation &&
+                      lender.pages.size() == lender.slots.get_page_count() &&
+                      lender.draining_order.size() == lender.slots.get_draining_pages().size() &&
+                      lender.release_count <= lender.pages.size(),
+                  "the pages of lender {:x} are inconsistent", incarnation);
+    lender.slots.visit_slots([&](SlotIndex slot, SlotOwner owner) {
+      require_state(lender.pages.contains(geometry_.get_page(slot)) && is_valid_remote_owner(log_, owner),
+                    "the leased slot {} has no lease, or the unknown segment {}", slot, owner);
+    });
+  }
+}
+
+bool LeasedPages::is_slot_owner(const Segment& segment, RemoteCopy copy) const {
+  const LenderPages* lender = find_holder(copy);
+  return lender != nullptr && lender->slots.find_owner(copy.slot) == segment.id;
+}
+
+void LeasedPages::resume_releases() {
+  for (auto& [incarnation, lender] : lenders_) {
+    const absl::btree_set<PageIndex> draining_pages = lender.slots.get_draining_pages();
+    for (const PageIndex page : draining_pages) {
+      if (lender.slots.is_empty(page)) set_draining(lender, page, false);
+    }
+    update_release(lender);
+  }
 }
 
 }  // namespace memtide

@@ -29,6 +29,12 @@ struct LeasedSlotCounts {
   bool is_throttled = false;            // See Lender::is_throttled.
 };
 
+// True for kFreeSlot, and for a segment that has a remote copy.
+inline bool is_valid_remote_owner(const Log& log, SlotOwner owner) {
+  return owner == kFreeSlot || (owner >= kFirstSegmentId && owner < log.get_end_id() &&
+                                log.get_segment(owner).remote_copy_count > 0);
+}
+
 class LeasedPages {
  public:
   using LenderPredicate = absl::FunctionRef<bool(const Lender&)>;
@@ -77,10 +83,22 @@ class LeasedPages {
   SegmentCopy find_draining_copy(TimePoint now, LenderPredicate is_readable,
                                  absl::FunctionRef<bool(const Segment&)> is_eligible) const;
 
+  // The slots of writes in flight become free. The Log's segments and lenders have been restored.
+  void visit_state(auto& visit) {
+    visit(visit.construct_values(
+        lenders_, [&] { return LenderPages{.slots = SlotAllocator(geometry_.slots_per_page)}; }));
+  }
+  void finish_restore();
+  bool is_slot_owner(const Segment& segment, RemoteCopy copy) const;
+  // Returns the pages that a release was waiting for, and that no write occupies any more.
+  void resume_releases();
+
  private:
   static constexpr uint32_t kImmediateRetryCount = 2;
 
   struct Page {
+    void visit_state(auto& visit) { visit(generation, draining_deadline); }
+
     LeaseGeneration generation = 0;
     EvictionEpoch draining_deadline = 0;  // Its key in draining_order.
   };
@@ -90,6 +108,8 @@ class LeasedPages {
       return (failure_count <= kImmediateRetryCount || now >= retry_time) &&
              lender->get_state(now) == LenderState::kAvailable;
     }
+
+    void visit_state(auto& visit) { visit(id, slots, pages, draining_order, release_count); }
 
     std::shared_ptr<Lender> lender;
     SharedId id = kNoSharedId;  // This object holds a reference, and so does each RemoteCopy.

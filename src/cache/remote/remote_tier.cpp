@@ -6,6 +6,7 @@
 
 #include "base/arithmetic.h"
 #include "base/hash.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
 namespace {
@@ -65,6 +66,7 @@ RemoteTier::RemoteTier(const Geometry& geometry, const CacheOptions& options, Lo
                        PageTransfer& transfer)
     : geometry_(geometry),
       hash_seed_(options.secret),
+      find_lender_(options.callbacks.find_lender),
       log_(log),
       transfer_(transfer),
       replication_budget_(options.replication_budget),
@@ -404,6 +406,7 @@ FinishedTransfers RemoteTier::finish_transfers(TimePoint now) {
   FinishedTransfers finished;
   const std::scoped_lock lock(mutex_);
   discard_flushed_key();
+  if (std::exchange(is_restored_, false)) pages_.resume_releases();
   log_.set_directory_reserve(pages_.has_pages());
   for (Transfer& transfer : transfers) {
     if (transfer.kind >= TransferKind::kReplicaRead) {
@@ -698,6 +701,29 @@ void RemoteTier::lose_copy(Segment& segment, RemoteCopy copy, Cause cause,
     remove_copies(segment);  // The local copy must not be dropped for one that can be revoked.
   }
   if (segment.state == SegmentState::kLocal && !segment.is_clean()) log_.report_uncleaned_segment(segment);
+}
+
+// The record of a lender without pages can outlast its session. The substitute has no lease.
+std::shared_ptr<Lender> RemoteTier::restore_lender(Incarnation incarnation) const {
+  std::shared_ptr<Lender> lender = find_lender_(incarnation);
+  return lender ? lender : std::make_shared<Lender>(incarnation, "");
+}
+
+void RemoteTier::finish_restore() {
+  for (SegmentId id = kFirstSegmentId; id < log_.get_end_id(); ++id) {
+    const Segment& segment = log_.get_segment(id);
+    if (segment.key != kNoSharedId) log_.get_keys().restore_reference(segment.key);
+    for (const RemoteCopy copy : get_copies(segment)) {
+      log_.get_lenders().restore_reference(copy.lender);
+      require_state(pages_.is_slot_owner(segment, copy) || replicas_.is_slot_owner(segment, copy),
+                    "segment {} does not hold the leased slot {}", id, copy.slot);
+    }
+    counts_.clean_count += segment.is_clean() ? 1 : 0;
+  }
+  log_.get_keys().release_unreferenced_objects();
+  log_.get_lenders().release_unreferenced_objects();
+  log_.set_directory_reserve(pages_.has_pages());
+  is_restored_ = true;
 }
 
 }  // namespace memtide

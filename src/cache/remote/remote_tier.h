@@ -234,6 +234,22 @@ class RemoteTier {
   void free_segment(Segment& segment, uint32_t reserve_count = 0);
   void drop_segment(Segment& segment, Cause cause);
 
+  // Transfers in flight count as failed. New segments get a new key. The Log has been restored.
+  void visit_state(auto& visit) {
+    const auto visit_keys = [&](auto& keys) {
+      log_.get_keys().visit_objects<std::string_view>(
+          keys, std::mem_fn(&SealingKey::get_bytes),
+          [](std::string_view bytes) { return std::make_shared<SealingKey>(bytes); });
+    };
+    const auto visit_lenders = [&](auto& lenders) {
+      log_.get_lenders().visit_objects<Incarnation>(
+          lenders, std::mem_fn(&Lender::get_incarnation),
+          [&](Incarnation lender) { return restore_lender(lender); });
+    };
+    visit(visit_keys, visit_lenders, pages_, replicas_, counts_.lost_segment_count, replicated_bytes_);
+  }
+  void finish_restore();
+
  private:
   enum class TransferKind : uint8_t {
     kRead,
@@ -272,6 +288,7 @@ class RemoteTier {
     std::vector<Transfer> transfers;
   };
 
+  std::shared_ptr<Lender> restore_lender(Incarnation incarnation) const;
   bool try_build_directory(Segment& segment, std::span<const char> bytes);
 
   // These require the mutex.
@@ -308,6 +325,7 @@ class RemoteTier {
 
   const Geometry geometry_;
   const uint64_t hash_seed_;
+  const std::function<std::shared_ptr<Lender>(Incarnation)> find_lender_;
   Log& log_;
   PageTransfer& transfer_;
   const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
@@ -325,6 +343,7 @@ class RemoteTier {
   SharedId key_ = kNoSharedId;       // Created by the first upload after a flush.
   uint64_t key_flush_sequence_ = 0;  // Log::get_first_live_sequence when it was created.
   ReadId last_read_id_ = 0;
+  bool is_restored_ = false;  // Until the next finish_transfers.
 };
 
 }  // namespace memtide

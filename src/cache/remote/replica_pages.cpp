@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "serialization/state_error.h"
+
 namespace memtide {
 namespace {
 
@@ -198,6 +200,30 @@ EvictionEpoch ReplicaPages::get_deadline(const Page& page) const {
     if (owner >= kFirstSegmentId) deadline = std::max(deadline, log_.get_segment(owner).deadline.load());
   }
   return deadline;
+}
+
+void ReplicaPages::finish_restore() {
+  for (auto& [incarnation, lender] : lenders_) {
+    log_.get_lenders().restore_reference(lender.id);
+    lender.lender = log_.get_lenders().get_object(lender.id);
+    page_count_ += lender.pages.size();
+    for (auto& [index, page] : lender.pages) {
+      std::ranges::replace(page.owners, kPendingSlot, kFreeSlot);
+      require_state(lender.lender->get_incarnation() == incarnation &&
+                        page.owners.size() == geometry_.slots_per_page &&
+                        std::ranges::all_of(
+                            page.owners, [&](SlotOwner owner) { return is_valid_remote_owner(log_, owner); }),
+                    "the replica page {} of lender {:x} is inconsistent", index, incarnation);
+      const std::optional<PageKey> first = std::exchange(page.first, std::nullopt);
+      const bool is_unused = std::ranges::count(page.owners, kFreeSlot) == std::ssize(page.owners);
+      set_first_page(lender, index, is_unused ? std::nullopt : first);
+    }
+  }
+}
+
+bool ReplicaPages::is_slot_owner(const Segment& segment, RemoteCopy copy) const {
+  const Page* page = find_page(copy);
+  return page != nullptr && page->owners[copy.slot % geometry_.slots_per_page] == segment.id;
 }
 
 }  // namespace memtide

@@ -65,16 +65,25 @@ class ReplicaPages {
   // The cheapest to lose first: unused pages, then mirrors by deadline, and then orphans.
   std::vector<RemotePage> list_cheapest_pages(uint32_t max_count) const;
 
+  // As in LeasedPages.
+  void visit_state(auto& visit) { visit(lenders_); }
+  void finish_restore();
+  bool is_slot_owner(const Segment& segment, RemoteCopy copy) const;
+
  private:
   using PageKey = std::tuple<Incarnation, PageIndex, LeaseGeneration>;
 
   struct Page {
+    void visit_state(auto& visit) { visit(generation, first, owners); }
+
     LeaseGeneration generation = 0;
     std::optional<PageKey> first;  // While a slot is in use. Its lender is kLostFirstLender for an orphan.
     SlotOwners owners;
   };
 
   struct LenderPages {
+    void visit_state(auto& visit) { visit(id, pages); }
+
     std::shared_ptr<Lender> lender;
     SharedId id = kNoSharedId;  // This object holds a reference, and so does each RemoteCopy.
     absl::btree_map<PageIndex, Page> pages;

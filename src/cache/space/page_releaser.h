@@ -30,6 +30,8 @@ class PageReleaser {
   std::optional<Duration> update_owner_wait(const SpaceSnapshot& snapshot);
   MaintenanceStatus run_step(const SpaceSnapshot& snapshot);
 
+  void visit_state(auto& visit) { visit(target_count_, awaited_count_); }
+
  private:
   MaintenanceStatus vacate_slot(SlotIndex slot, SlotOwner owner, uint32_t retained_slot_count);
 

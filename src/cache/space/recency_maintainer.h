@@ -21,10 +21,16 @@ class RecencyMaintainer {
   // `eviction_time` is when the tenant last evicted.
   MaintenanceStatus run_step(const SpaceSnapshot& snapshot, TimePoint eviction_time);
 
+  void visit_state(auto& visit) {
+    visit(epoch_, epoch_start_time_, use_count_, phase_, next_shard_, groups_);
+  }
+
  private:
   enum class Phase : uint8_t { kIdle, kCounting, kRenumbering };
 
   struct AgeGroup {
+    void visit_state(auto& visit) { visit(entry_count, byte_count, new_age); }
+
     double entry_count = 0;
     double byte_count = 0;
     int64_t new_age = 0;

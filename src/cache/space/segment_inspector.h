@@ -29,6 +29,8 @@ class SegmentInspector {
   // The bytes that compression saves for each live byte, as of the last inspection.
   double get_saved_ratio() const { return saved_ratio_; }
 
+  void visit_state(auto& visit) { visit(saved_ratio_); }
+
  private:
   static constexpr SegmentId kNoInspection = 0;
 

@@ -1,6 +1,8 @@
 #include "cache/space/segment_order.h"
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace memtide {
 namespace {
@@ -24,6 +26,17 @@ void SegmentOrder::add_segment(Segment& segment) {
   requeue_segment(segment);
   set_group(segment, static_cast<Group>(segment.kind));
   update_group(segment);
+}
+
+void SegmentOrder::restore_segments(const Log& log) {
+  std::vector<std::pair<uint64_t, Segment*>> segments;
+  for (SegmentId id = kFirstSegmentId; id < log.get_end_id(); ++id) {
+    Segment& segment = log.get_segment(id);
+    if (segment.maintenance.is_listed || segment.state == SegmentState::kRemote)
+      segments.emplace_back(segment.maintenance.queue_position, &segment);
+  }
+  std::ranges::stable_sort(segments, {}, &std::pair<uint64_t, Segment*>::first);
+  for (const auto& [position, segment] : segments) add_segment(*segment);
 }
 
 void SegmentOrder::update_group(Segment& segment) {

@@ -11,7 +11,7 @@
 #include <ranges>
 #include <tuple>
 
-#include "cache/log/segment.h"
+#include "cache/log/log.h"
 
 namespace memtide {
 
@@ -22,6 +22,8 @@ class SegmentOrder {
   using Predicate = absl::FunctionRef<bool(const Segment&)>;
 
   void add_segment(Segment& segment);
+  // Adds the segments of a restored log, except those that Log::take_changes will report.
+  void restore_segments(const Log& log);
   // After its copies have changed.
   void update_group(Segment& segment);
   // kNone is for a flushed segment that stays: it is neither cleaned nor uploaded, but remains listed.

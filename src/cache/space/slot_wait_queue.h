@@ -53,6 +53,8 @@ class SlotWaitQueue {
   // Call it instead of an eviction that rule 1 forbids.
   void await_lent_pages();
 
+  void visit_state(auto& visit) { visit(awaits_lent_pages_); }
+
  private:
   static constexpr Duration kNoWait = Duration::max();
 

@@ -40,6 +40,9 @@ class SpaceAccountant {
     return (1U << (kSegmentIdBits - 1)) / store_.get_geometry().slots_per_page;
   }
 
+  // The load is measured anew.
+  void visit_state(auto& visit) { visit(evicted_bytes_); }
+
  private:
   uint32_t limit_pipeline(double slot_count) const;
   uint32_t get_reserve(uint32_t slot_count, double max_share, double pressure) const;

@@ -47,6 +47,14 @@ class SpaceManager {
   CacheUsage get_usage(TimePoint now) const;
   uint32_t get_page_limit() const { return accountant_.get_page_limit(); }
 
+  // Jobs are abandoned. Each of their steps leaves the store consistent, and the planner starts them again.
+  void visit_state(auto& visit) {
+    visit(remote_tier_, releaser_, wait_queue_, index_maintainer_, dictionary_maintainer_,
+          compression_maintainer_, recency_maintainer_, accountant_, inspector_, eviction_time_,
+          remote_eviction_time_, evicted_local_deadline_);
+  }
+  void finish_restore() { order_.restore_segments(store_.get_log()); }
+
  private:
   using Group = SegmentOrder::Group;
 

@@ -77,6 +77,10 @@ class EvictionClock {
   // Returns true if the next epoch is due.
   bool record_progress(uint64_t evicted_byte_count, uint64_t live_bytes, uint64_t capacity_bytes);
 
+  void visit_state(auto& visit) {
+    visit(epoch_, cutoff_, local_cutoff_, evicted_byte_count_, peak_live_bytes_, progress_, total_progress_);
+  }
+
  private:
   // Deadlines of the first items can lie before it.
   static constexpr EvictionEpoch kFirstEpoch = 1 << kAccessEpochBits;

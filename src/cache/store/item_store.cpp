@@ -24,7 +24,7 @@ uint32_t count_threads(const CacheOptions& options, const Geometry& geometry) {
 }
 
 std::vector<SlotIndex> allocate_empty_index(const Geometry& geometry, Log& log) {
-  std::vector<SlotIndex> blocks(geometry.index.get_min_block_count());
+  std::vector<SlotIndex> blocks(log.get_status().page_count > 0 ? geometry.index.get_min_block_count() : 0);
   for (SlotIndex& block : blocks) block = log.allocate_index_block(0).value();
   return blocks;
 }
@@ -49,6 +49,13 @@ uint64_t ItemStore::get_counter(Counter counter) const {
   return sum_over_threads(thread_states_, [counter](const ThreadState& state) -> auto& {
     return state.counters[static_cast<size_t>(counter)];
   });
+}
+
+CacheCounters ItemStore::get_counters() const {
+  CacheCounters counters;
+  for (size_t index = 0; index < counters.values.size(); ++index)
+    counters.values[index] = get_counter(static_cast<Counter>(index));
+  return counters;
 }
 
 uint64_t ItemStore::get_entry_count() const {
@@ -291,6 +298,42 @@ void ItemStore::flush_if_due(UnixSeconds now) {
   estimator_.clear();
   policy_.clear();
   options_.callbacks.request_maintenance();
+}
+
+std::vector<ChainId> ItemStore::list_unindexed_chains() const {
+  constexpr ChainId kPrefetchDistance = 16;
+  std::vector<ChainId> ids;
+  for (ChainId id = 0, end_id = chains_.get_end_id(); id < end_id; ++id) {
+    if (id + kPrefetchDistance < end_id) {
+      for (const Bucket* bucket : index_.get_buckets(chains_.get_chain(id + kPrefetchDistance).hash))
+        prefetch_line(bucket);
+    }
+    const Chain& chain = chains_.get_chain(id);
+    if (chain.reference_count > 0 && find_chain_slot(chain) == nullptr) ids.push_back(id);
+  }
+  return ids;
+}
+
+void ItemStore::restore_items(const CacheCounters& counters, uint64_t entry_count,
+                              std::span<const ChainId> unindexed_ids) {
+  log_.verify_index_blocks(index_.list_held_blocks());
+  chains_.restore_chains(log_.get_end_id());
+  for (const ChainId id : unindexed_ids) {
+    require_state(id < chains_.get_end_id() && chains_.get_chain(id).reference_count > 0 &&
+                      (restored_chains_.empty() || id > restored_chains_.back()->id),
+                  "the unindexed chain {} is missing", id);
+    restored_chains_.emplace_back(&chains_.get_chain(id), /*add_ref=*/false);
+    unindexed_chain_ids_.add_id(id);
+  }
+  ThreadState& state = get_maintenance_state();
+  for (size_t index = 0; index < counters.values.size(); ++index)
+    state.counters[index].add(static_cast<int64_t>(counters.values[index]));
+  state.entry_count.add(static_cast<int64_t>(entry_count));
+  for (SegmentId id = kFirstSegmentId; id < log_.get_end_id(); ++id) {
+    const Segment& segment = log_.get_segment(id);
+    if (segment.state != SegmentState::kFree)
+      state.live_bytes.add(int64_t{segment.get_used_bytes()} - segment.dead_bytes);
+  }
 }
 
 }  // namespace memtide

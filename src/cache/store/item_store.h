@@ -73,6 +73,7 @@ class ItemStore {
   uint32_t get_job_thread_count() const { return thread_states_.size() - options_.worker_count - 1; }
   ThreadState& get_maintenance_state() { return thread_states_.back(); }
   uint64_t get_counter(Counter counter) const;
+  CacheCounters get_counters() const;
   uint64_t get_entry_count() const;
   uint64_t get_live_bytes() const;
   // The size of the local slots that hold no metadata.
@@ -167,6 +168,17 @@ class ItemStore {
     flush_if_due(now);
   }
 
+  // Chains that only clients held stay until release_restored_chains.
+  void visit_state(auto& visit) {
+    CacheCounters counters = get_counters();
+    uint64_t entry_count = get_entry_count();
+    std::vector<ChainId> unindexed_ids = list_unindexed_chains();
+    visit(log_, index_, chains_, unindexed_ids, counters, entry_count, flush_time_, max_value_bytes_,
+          compressor_, access_times_, clock_, policy_, removals_, recent_misses_);
+    visit.run_if_reading([&] { restore_items(counters, entry_count, unindexed_ids); });
+  }
+  void release_restored_chains() { restored_chains_ = {}; }
+
  private:
   static constexpr UnixSeconds kNoFlush = UINT32_MAX;
 
@@ -196,6 +208,10 @@ class ItemStore {
   }
   // As count_removal, for an entry that is evicted unless it is lost. `key_id` is 0 if it is not known.
   void count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state);
+  // Those that have a reference, in ascending order.
+  std::vector<ChainId> list_unindexed_chains() const;
+  void restore_items(const CacheCounters& counters, uint64_t entry_count,
+                     std::span<const ChainId> unindexed_ids);
   // Requires the flush mutex.
   void flush_if_due(UnixSeconds now);
 
@@ -205,6 +221,7 @@ class ItemStore {
   Log log_;
   Index index_;
   ChainTable chains_;
+  std::vector<ChainReference> restored_chains_;
   mutable ChainIdQueue unindexed_chain_ids_;
   eviction::EvictionPolicy policy_;
   EvictionClock clock_;

@@ -28,6 +28,8 @@ class RecentMisses {
     return is_found;
   }
 
+  void visit_state(auto& visit) { visit(sets_); }
+
  private:
   // After 1,000 later misses, about 0.2% of the keys are forgotten.
   static constexpr size_t kSetCount = 4096;

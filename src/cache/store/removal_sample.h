@@ -37,6 +37,8 @@ class RemovalSample {
                                                           : Cause::kUnknown;
   }
 
+  void visit_state(auto& visit) { visit(entries_); }
+
  private:
   static constexpr int kIndexBits = 14;
   static constexpr int kCauseBits = 4;

@@ -48,6 +48,12 @@ struct TrackerContext {
   // Less than two terms, after which a reload must be complete.
   Duration get_max_reload_notice() const { return 9 * lease_term / 5; }
 
+  // Without the effects, and without the members that TrackerOptions sets.
+  void visit_state(auto& visit) {
+    visit(reload_time, now, random, max_bandwidth, supply, is_plan_due, counters, unreplaced_pages, losses,
+          trades);
+  }
+
   NodeIdentity node;
   Duration lease_term;
   TimePoint reload_time;      // When settings were last applied.

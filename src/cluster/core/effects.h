@@ -13,6 +13,8 @@
 namespace memtide {
 
 struct LeasedPage {
+  void visit_state(auto& visit) { visit(page, generation); }
+
   PageIndex page = 0;
   LeaseGeneration generation = 0;
 };
@@ -46,6 +48,7 @@ struct StartTenant {
   TenantId tenant = kNoTenant;
   TenantSettings settings;
   std::vector<PageIndex> pages;
+  uint64_t restored_secret = 0;  // Without `pages`: that of the TenantManifest that is restored next.
 };
 // Destroy the tenant's Cache, then call Tracker::on_tenant_stopped. No later effect names the tenant.
 struct StopTenant {

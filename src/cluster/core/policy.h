@@ -10,8 +10,10 @@
 #include <compare>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/result.h"
 #include "cluster/core/tracker_types.h"
 
 namespace memtide {
@@ -25,6 +27,12 @@ inline constexpr Duration kMaxPreemptionNotice = std::chrono::seconds(1);
 
 // A local tenant.
 struct TenantState {
+  void visit_state(auto& visit) {
+    visit(id, settings, local_pages, incoming_pages, arriving_pages, recall_delay, overdue_pages,
+          remote_pages, pending_recall_pages, pending_recall_local_pages, leaving_pages, unreplaced_pages,
+          requested_pages, overdue_requested_pages, has_overdue_request, reserved_pages);
+  }
+
   TenantId id = kNoTenant;
   TenantSettings settings;            // `floor_pages` is at least kMinTenantPages.
   uint32_t local_pages = 0;           // Without those that it is vacating or that are under notice.
@@ -46,6 +54,8 @@ struct TenantState {
 
 // Identifies the pages that one remote tenant leases at this server.
 struct LeaseId {
+  void visit_state(auto& visit) { visit(borrower, tenant); }
+
   Incarnation borrower = 0;
   TenantId tenant = kNoTenant;  // Of the borrower's server.
 
@@ -53,6 +63,10 @@ struct LeaseId {
 };
 
 struct LentLease {
+  void visit_state(auto& visit) {
+    visit(id, page_count, pending_recall_pages, last_grant_time, bid, is_silent);
+  }
+
   LeaseId id;
   uint32_t page_count = 0;            // Without those under notice.
   uint32_t pending_recall_pages = 0;  // Recalled with notice, and not yet back.
@@ -76,6 +90,8 @@ struct BorrowedLease {
 
 // A gossiped supply of a live member with the same zone and page size.
 struct Offer {
+  void visit_state(auto& visit) { visit(lender, supply, time); }
+
   Incarnation lender = 0;
   Supply supply;
   TimePoint time;  // When the lender stated it.
@@ -90,16 +106,22 @@ struct PageRequest {
 // Where the pages for a request come from. Each source is reduced to what it can give.
 struct RequestAnswer {
   struct Donation {
+    void visit_state(auto& visit) { visit(donor, page_count); }
+
     TenantId donor = kNoTenant;
     uint32_t page_count = 0;
   };
   struct Preemption {
+    void visit_state(auto& visit) { visit(lease, page_count, notice, is_conditional); }
+
     LeaseId lease;
     uint32_t page_count = 0;
     Duration notice{};
     // The holder has offered the pages as idle. That bid may be stale, so it keeps those that it still needs.
     bool is_conditional = false;
   };
+
+  void visit_state(auto& visit) { visit(donations, preemptions, quote, reason); }
 
   std::vector<Donation> donations;
   std::vector<Preemption> preemptions;
@@ -192,6 +214,10 @@ class MarketPolicy {
   // Called after each plan_trades and answer_request, while can_lend() is true.
   virtual Supply get_supply(const MarketView& view) = 0;
   virtual TenantPrices get_prices(TenantId tenant) const = 0;
+
+  // As those of the Tracker.
+  virtual std::string save_state() const = 0;
+  virtual Result<> restore_state(std::string_view bytes) = 0;
 };
 
 }  // namespace memtide

@@ -30,6 +30,10 @@ struct LeaseSnapshot {
 
 // What one local tenant has lost at one lender. The counts are cumulative.
 struct LossRecord {
+  void visit_state(auto& visit) {
+    visit(tenant, lender, recalled_items, lender_lost_items, unreplaced_pages);
+  }
+
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
   uint64_t recalled_items = 0;     // In pages that the lender has fenced.
@@ -39,6 +43,13 @@ struct LossRecord {
 
 // Cumulative counts.
 struct TrackerCounters {
+  void visit_state(auto& visit) {
+    visit(transferred_pages, granted_pages, recalled_pages, expired_pages, borrowed_pages, returned_pages,
+          lost_pages, unreplaced_pages, requests_sent, requests_received, requests_refused, reconciliations,
+          control_messages_sent, control_bytes_sent, gossip_messages_sent, gossip_bytes_sent,
+          invalid_messages);
+  }
+
   uint64_t transferred_pages = 0;  // Between local tenants.
   uint64_t granted_pages = 0;
   uint64_t recalled_pages = 0;  // Fenced by this lender before the borrower returned them.
@@ -141,6 +152,10 @@ enum class TradeKind : uint8_t {
 };
 
 struct Trade {
+  void visit_state(auto& visit) {
+    visit(sequence, time, kind, page_count, from_node, from_tenant, to_node, to_tenant, reason);
+  }
+
   uint64_t sequence = 0;  // Increases by 1 with each trade.
   TimePoint time;
   TradeKind kind = TradeKind::kTransfer;

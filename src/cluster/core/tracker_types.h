@@ -27,6 +27,8 @@ inline constexpr size_t kMaxSummaryHashes = 32;
 
 // One incarnation of a server. Addresses are "host:port".
 struct NodeIdentity {
+  void visit_state(auto& visit) { visit(incarnation, name, peer_address, admin_address, zone, page_bytes); }
+
   Incarnation incarnation = 0;
   std::string name;
   std::string peer_address;
@@ -37,6 +39,8 @@ struct NodeIdentity {
 
 // What the fleet knows of a server's configuration, so that it can say what was lost with the server.
 struct ServerSummary {
+  void visit_state(auto& visit) { visit(pool_pages, tenant_count, tenant_names, omitted_name_hashes); }
+
   uint32_t pool_pages = 0;
   uint32_t tenant_count = 0;
   std::vector<std::string> tenant_names;  // The largest tenants, as far as kMaxSummaryBytes allows.
@@ -50,6 +54,8 @@ struct TenantSettings {
   // A pinned tenant gets no pages beyond its size in mode kFleet, since their owner would take them back
   // after the crash of a lender.
   bool is_pinned() const { return floor_pages >= size_pages && max_remote_pages == 0; }
+
+  void visit_state(auto& visit) { visit(name, size_pages, floor_pages, max_remote_pages, weight, idle_age); }
 
   std::string name;  // Identifies the tenant across reloads.
   uint32_t size_pages = 0;
@@ -69,6 +75,8 @@ struct TrackerSettings {
 
 // What a server advertises by gossip. Prices are weighted hits per second per page.
 struct Supply {
+  void visit_state(auto& visit) { visit(idle_pages, lendable_pages, price, refill_misses); }
+
   uint32_t idle_pages = 0;      // Lendable at almost no loss. Gossip spreads these offers first.
   uint32_t lendable_pages = 0;  // Lendable to a high enough bid, including `idle_pages`.
   float price = 0;              // Of the cheapest lendable page.
@@ -77,6 +85,8 @@ struct Supply {
 
 // Why pages move, for operators.
 struct TradeReason {
+  void visit_state(auto& visit) { visit(text, gain, loss); }
+
   std::string text;  // A short phrase, such as "eviction pressure".
   double gain = 0;   // The receiver's utility per page, or 0 if unknown.
   double loss = 0;   // The donor's utility per page, or 0 if unknown.

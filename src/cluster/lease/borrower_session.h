@@ -33,6 +33,10 @@ struct BorrowerCallbacks {
 class BorrowerSession {
  public:
   struct OpenRequest {
+    void visit_state(auto& visit) {
+      visit(id, page_count, granted_pages, send_time, reason, unconfirmed, transmission_time, is_overdue);
+    }
+
     uint64_t id = 0;
     uint32_t page_count = 0;
     uint32_t granted_pages = 0;
@@ -104,6 +108,14 @@ class BorrowerSession {
   // True if a periodic heartbeat is due and there is nothing to renew.
   bool is_unused() const;
   TimePoint get_next_deadline() const;
+
+  void visit_state(auto& visit) {
+    visit(lender_, id_, holdings_, requests_, digest_, start_time_, term_, deadline_, is_reachable_,
+          penalty_end_time_, renewed_send_time_, heartbeat_time_, heartbeat_, heartbeat_sequence_,
+          last_send_time_, applied_sequence_, is_confirmed_, last_request_id_, measured_bytes_per_second_,
+          measurement_time_, last_measurement_time_, last_sample_bytes_per_second_, last_sample_time_,
+          late_renewal_time_, lender_supply_, borrower_count_);
+  }
 
  private:
   wire::Control make_message() const;

@@ -50,6 +50,12 @@ class Borrowing {
 
   const std::map<Incarnation, BorrowerSession>& get_sessions() const { return sessions_; }
 
+  void visit_state(auto& visit) {
+    visit(visit.construct_values(sessions_,
+                                 [&] { return BorrowerSession(context_, pool_, callbacks_, {}, 0); }),
+          penalty_end_times_, congestion_end_times_, last_session_);
+  }
+
  private:
   struct PageCounts {
     uint32_t limited = 0;  // Count against max_remote.

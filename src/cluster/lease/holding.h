@@ -12,6 +12,8 @@ namespace memtide {
 
 struct Holding {
   struct NoticeStep {
+    void visit_state(auto& visit) { visit(keep_pages, release_time, start_time, end_time); }
+
     uint32_t keep_pages = kUnlimitedPages;
     TimePoint release_time = TimePoint::max();
     TimePoint start_time;  // Of a lender's notice.
@@ -44,6 +46,11 @@ struct Holding {
   // Advances past the deadlines up to `now`, and returns how many pages the caller must vacate.
   uint32_t expire_notice_steps(TimePoint now);
   TimePoint get_next_deadline() const;
+
+  void visit_state(auto& visit) {
+    visit(pages, empty_pages, releasing_pages, unreplaced_pages, replaced_pages, notice_steps,
+          final_keep_pages, limit_step, is_notice_for_owner, awaits_cold_pages, is_leaving, last_grant_time);
+  }
 
   absl::btree_map<PageIndex, LeaseGeneration> pages;
   std::vector<LeasedPage> empty_pages;  // As of the cache's latest report since the last grant.

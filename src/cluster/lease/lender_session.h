@@ -18,6 +18,8 @@ namespace memtide {
 
 // What the sessions of one lender have changed, so that no step has to visit the others.
 struct SessionChanges {
+  void visit_state(auto& visit) { visit(due_renewals, changed_leases); }
+
   std::vector<Incarnation>
       due_renewals;  // Includes every change that makes a session's next deadline earlier.
   absl::btree_set<Incarnation> changed_leases;  // Since the policy was last told.
@@ -27,6 +29,11 @@ class LenderSession {
  public:
   struct Notice {
     bool is_for_owner() const { return destination.tenant != kNoTenant && !is_optional; }
+
+    void visit_state(auto& visit) {
+      visit(page_count, deadline, destination, expiry, progress_timeout, is_optional, is_conditional,
+            sequence, start_time);
+    }
 
     uint32_t page_count = 0;
     // As announced to the borrower. That of a drain or a reload follows `expiry`, so others can replace it.
@@ -46,6 +53,11 @@ class LenderSession {
     uint32_t get_pending_recall_page_count() const;
     TimePoint get_notice_expiry() const;
     uint32_t get_unrecalled_page_count() const { return pages.size() - get_pending_recall_page_count(); }
+
+    void visit_state(auto& visit) {
+      visit(tenant_name, owner, pages, empty_pages, cold_pages, cold_page_expiry, notices, last_grant_time,
+            bid);
+    }
 
     std::string tenant_name;
     OwnerId owner = kNoOwner;
@@ -110,8 +122,17 @@ class LenderSession {
   TimePoint get_session_expiry() const { return session_expiry_; }
   TimePoint get_next_deadline() const;
 
+  void visit_state(auto& visit) {
+    visit(borrower_, id_, borrower_address_, borrower_name_, leases_, digest_, term_start_, lease_expiry_,
+          session_expiry_, heartbeat_sequence_, heartbeat_send_time_, changes_, last_sequence_,
+          sent_sequence_, acknowledged_generation_, is_renewal_due_, needs_inventory_, is_silent_,
+          is_overdue_, connection_count_);
+  }
+
  private:
   struct PendingChange {
+    void visit_state(auto& visit) { visit(change, digest_delta, granted_generation, quarantined_pages); }
+
     wire::Change change;
     uint64_t digest_delta = 0;
     LeaseGeneration granted_generation = 0;

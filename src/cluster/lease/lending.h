@@ -59,9 +59,22 @@ class Lending {
     return std::exchange(session_changes_.changed_leases, {});
   }
 
+  void visit_state(auto& visit) {
+    visit(visit.construct_values(sessions_,
+                                 [&] { return LenderSession(context_, pool_, session_changes_, {}); }),
+          ended_sessions_, session_changes_, noticed_borrowers_, admitted_connection_count_,
+          session_deadline_, orders_, last_order_, slow_report_times_, suspension_end_time_, is_draining_,
+          is_drain_open_ended_, drain_deadline_, is_stopping_, stop_deadline_, is_shut_down_,
+          drain_initial_page_count_, next_refusal_warning_time_);
+  }
+
  private:
   // A request whose pages are being vacated or recalled.
   struct Order {
+    void visit_state(auto& visit) {
+      visit(borrower, request, answer, deadline, awaited_pages, granted_pages, held_pages);
+    }
+
     Incarnation borrower = 0;
     wire::Request request;
     RequestAnswer answer;
@@ -71,6 +84,8 @@ class Lending {
     std::vector<PageIndex> held_pages;  // In escrow.
   };
   struct EndedSession {
+    void visit_state(auto& visit) { visit(id, time); }
+
     uint64_t id = 0;
     TimePoint time;
   };

@@ -18,6 +18,8 @@ namespace memtide {
 
 // Who gets pages once they are free. With neither field set, the tenants furthest below their size do.
 struct PageDestination {
+  void visit_state(auto& visit) { visit(tenant, order); }
+
   TenantId tenant = kNoTenant;
   uint64_t order = 0;  // A remote request that is being filled.
 
@@ -32,14 +34,23 @@ struct PageBatch {
 
 struct LocalTenant {
   struct Release {
+    void visit_state(auto& visit) { visit(page_count, destination); }
+
     uint32_t page_count = 0;
     PageDestination destination;
   };
   struct Notice {
+    void visit_state(auto& visit) { visit(page_count, destination, release_time); }
+
     uint32_t page_count = 0;
     PageDestination destination;
     TimePoint release_time;
   };
+
+  void visit_state(auto& visit) {
+    visit(settings, published_settings, owner, releases, releasing_pages, notices, pending_recall_pages,
+          shrunk_pages, reserved_pages, reservation_end, awaits_lent_pages);
+  }
 
   TenantSettings settings;            // Enforced.
   TenantSettings published_settings;  // Follows `settings` once the pages have moved.
@@ -107,6 +118,10 @@ class LocalPool {
   std::string get_tenant_name(TenantId tenant) const;
   // Without the pages that it is vacating or that are under notice.
   uint32_t get_retained_page_count(const LocalTenant& tenant) const;
+
+  void visit_state(auto& visit) {
+    visit(ledger_, escrow_, mode_, target_page_count_, last_tenant_, tenants_, stopping_tenants_);
+  }
 
  private:
   void start_tenant(const TenantSettings& settings, uint32_t page_count);

@@ -34,8 +34,14 @@ class Gossip {
   OfferCache& get_offer_cache() { return offers_; }
   const OfferCache& get_offer_cache() const { return offers_; }
 
+  void visit_state(auto& visit) {
+    visit(members_, offers_, seeds_, pending_probes_, next_round_, next_outside_probe_, budget_time_);
+  }
+
  private:
   struct PendingProbe {
+    void visit_state(auto& visit) { visit(target, attempt_count, send_time); }
+
     Incarnation target = 0;
     int attempt_count = 0;
     TimePoint send_time;

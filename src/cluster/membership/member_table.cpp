@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/hash.h"
+#include "serialization/state_error.h"
 
 namespace memtide {
 namespace {
@@ -254,6 +255,20 @@ const MemberTable::Record* MemberTable::draw_record(
     }
   }
   return nullptr;
+}
+
+void MemberTable::finish_restore() {
+  require_state(!records_.empty() && get_self().node.incarnation == context_.node.incarnation,
+                "the state is not that of incarnation {:x}", context_.node.incarnation);
+  records_by_address_.clear();
+  members_by_incarnation_.clear();
+  buckets_ = {};
+  for (Record& record : records_) {
+    records_by_address_[record.node.peer_address] = &record;
+    buckets_.at(get_bucket_index(record.node.peer_address)).push_back(&record);
+    if (record.is_member) members_by_incarnation_[record.node.incarnation] = &record;
+    if (record.is_member && !record.is_alive()) suspects_.push_back(&record);
+  }
 }
 
 }  // namespace memtide

@@ -29,6 +29,10 @@ class MemberTable {
     wire::Member encode_member(TimePoint now) const;
     MemberSnapshot make_snapshot() const;
 
+    void visit_state(auto& visit) {
+      visit(node, version, state, is_forgotten, departure_time, summary, hash, is_member, change_time);
+    }
+
     NodeIdentity node;
     uint64_t version = 0;
     wire::Member::State state = wire::Member::STATE_ALIVE;
@@ -74,6 +78,13 @@ class MemberTable {
   uint32_t get_former_digest() const { return former_digest_; }
   const std::array<uint32_t, kBucketCount>& get_bucket_digests() const { return bucket_digests_; }
   const std::vector<Record*>& get_bucket(size_t index) const { return buckets_.at(index); }
+
+  void visit_state(auto& visit) {
+    visit(records_, bucket_digests_, former_digest_, member_count_, forgotten_count_, duplicate_names_,
+          is_name_check_due_);
+  }
+  // Rebuilds the indexes of the records.
+  void finish_restore();
 
  private:
   // Null if the table is full of current members.

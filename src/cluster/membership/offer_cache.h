@@ -23,8 +23,12 @@ class OfferCache {
   void encode_offers(wire::Probe& probe) const;
   std::vector<Offer> get_offers() const;
 
+  void visit_state(auto& visit) { visit(offers_); }
+
  private:
   struct Entry : Offer {
+    void visit_state(auto& visit) { visit(static_cast<Offer&>(*this), idle_expiry); }
+
     // Until then, other caches may hold an offer of idle pages that this entry must replace.
     TimePoint idle_expiry;
   };

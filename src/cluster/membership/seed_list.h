@@ -15,6 +15,8 @@ namespace memtide {
 class SeedList {
  public:
   struct Seed {
+    void visit_state(auto& visit) { visit(address, hash, member_addresses); }
+
     std::string address;
     uint32_t hash = 0;
     std::set<std::string> member_addresses;  // `address` itself, and the members that have answered at it.
@@ -38,6 +40,8 @@ class SeedList {
   std::map<std::string, std::set<std::string>> get_member_addresses() const;
   // Changes with get_member_addresses.
   uint32_t get_digest() const;
+
+  void visit_state(auto& visit) { visit(seeds_, unreachable_since_, has_warned_); }
 
  private:
   TrackerContext& context_;

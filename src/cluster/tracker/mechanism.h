@@ -58,6 +58,9 @@ struct Mechanism : Market {
   StatusSnapshot make_status_snapshot(TimePoint now) const;
   LedgerSnapshot make_ledger_snapshot(TimePoint now) const;
 
+  // Without the policy.
+  void visit_state(auto& visit) { visit(context, pool, lending, borrowing, gossip, is_supply_stale); }
+
   TrackerContext context;
   std::unique_ptr<MarketPolicy> policy;
   LocalPool pool;

@@ -4,6 +4,7 @@
 #include "cluster/core/wire.h"
 
 #include "cluster/tracker/mechanism.h"
+#include "serialization/state_codec.h"
 
 namespace memtide {
 namespace {
@@ -59,6 +60,11 @@ struct Tracker::Parts : Mechanism {
   void end_step_and_plan() {
     context.is_plan_due = true;
     end_step();
+  }
+
+  void visit_state(auto& visit) {
+    visit(static_cast<Mechanism&>(*this), next_deadline, next_plan, is_stopping, is_shut_down,
+          polled_lent_pages, progress_time);
   }
 
   TimePoint next_deadline = TimePoint::max();
@@ -363,6 +369,27 @@ Tracker::SeedMembers Tracker::get_seeds() const { return parts_->gossip.get_seed
 
 std::vector<Trade> Tracker::get_recent_trades() const {
   return {parts_->context.trades.begin(), parts_->context.trades.end()};
+}
+
+std::string Tracker::save_state() const { return encode_state(*parts_, parts_->policy->save_state()); }
+
+Result<> Tracker::restore_state(std::string_view bytes) {
+  std::string_view policy_bytes;
+  return decode_state(bytes, *parts_, policy_bytes).and_then([&] {
+    return parts_->policy->restore_state(policy_bytes);
+  });
+}
+
+bool Tracker::has_stopping_tenant() const { return !parts_->pool.get_stopping_tenants().empty(); }
+
+std::vector<std::pair<PageIndex, uint32_t>> Tracker::list_pool_ranges() const {
+  std::vector<std::pair<PageIndex, uint32_t>> ranges;
+  for (const Ledger::Extent& extent : parts_->pool.get_ledger().get_extents()) {
+    if (ranges.empty() || ranges.back().first + ranges.back().second != extent.first_page)
+      ranges.emplace_back(extent.first_page, 0);
+    ranges.back().second += extent.page_count;
+  }
+  return ranges;
 }
 
 }  // namespace memtide

@@ -117,6 +117,16 @@ class Tracker {
   // The latest trades, a few hundred at most, oldest first.
   std::vector<Trade> get_recent_trades() const;
 
+  // The first page and the page count of each range of the pool.
+  std::vector<std::pair<PageIndex, uint32_t>> list_pool_ranges() const;
+  // True from effect::StopTenant until on_tenant_stopped.
+  bool has_stopping_tenant() const;
+  // The whole state, for an upgrade. Its times are absolute. Requires that the effects have been taken.
+  std::string save_state() const;
+  // Takes the place of the first apply_settings, in a tracker with the same incarnation and clock. It causes
+  // no effects. After an error, the tracker can only be destroyed.
+  Result<> restore_state(std::string_view bytes);
+
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;

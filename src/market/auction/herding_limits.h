@@ -21,8 +21,12 @@ class LenderLoad {
   void record_request(LeaseId lease, uint32_t page_count, TimePoint now);
   bool is_overloaded(uint32_t idle_pages, uint32_t member_count, TimePoint now) const;
 
+  void visit_state(auto& visit) { visit(requests_); }
+
  private:
   struct Request {
+    void visit_state(auto& visit) { visit(page_count, time); }
+
     uint32_t page_count = 0;
     TimePoint time;
   };
@@ -45,6 +49,10 @@ class RefusalHistory {
   // False during a pause or an open request, unless `candidate` is exceptional. Also false for the few idle
   // pages by which a cache's use varies.
   bool allows_request(const LenderCandidate& candidate, TimePoint now) const;
+
+  void visit_state(auto& visit) {
+    visit(offered_pages_, score_, refused_page_log_, refusal_time_, pause_end_time_);
+  }
 
  private:
   // True for many more idle pages than the refused offers had, as at a server that has just joined.

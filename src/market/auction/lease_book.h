@@ -31,12 +31,19 @@ class LeaseBook {
   std::vector<LentLease> list_noticed_leases() const;
   bool has_silent_lease() const { return silent_count_ > 0; }
 
+  void visit_state(auto& visit) { visit(entries_); }
+  void finish_restore() {
+    for (const auto& [id, entry] : entries_) add_to_indexes(entry);
+  }
+
  private:
   // The ask for the cheapest page, and the negated count of the pages at that ask.
   using Rank = std::tuple<Price, int64_t, LeaseId>;
   struct Entry {
     Seller make_seller() const;
     Rank get_rank() const;
+
+    void visit_state(auto& visit) { visit(lease, asks); }
 
     LentLease lease;
     PriceSchedule asks;

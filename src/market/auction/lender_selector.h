@@ -39,8 +39,14 @@ class LenderSelector {
   void record_request(Incarnation lender, const Price& price_limit);
   void record_outcome(const RequestOutcome& outcome, TimePoint now, std::mt19937_64& random);
 
+  void visit_state(auto& visit) { visit(contacts_); }
+
  private:
   struct Contact {
+    void visit_state(auto& visit) {
+      visit(has_open_request, price_limit, quoted_price, quote_end_time, refusal_count, timeout_time);
+    }
+
     bool has_open_request = false;
     Price price_limit;  // Of the last request.
     Price quoted_price;

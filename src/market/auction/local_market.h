@@ -59,6 +59,8 @@ class LocalMarket {
   RequestAnswer find_idle_pages(uint32_t page_count, const MarketView& view);
   Supply get_supply(const MarketView& view);
 
+  void visit_state(auto& visit) { visit(accounts_, lease_book_, supply_, supply_end_time_, load_); }
+
  private:
   // Recalls up to `page_count` pages that a drain would take only later. Returns the count.
   uint32_t shorten_notices(Market& market, const TenantAccount& owner, uint32_t page_count);

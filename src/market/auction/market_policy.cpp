@@ -11,6 +11,7 @@
 #include "market/auction/herding_limits.h"
 #include "market/auction/lender_selector.h"
 #include "market/auction/local_market.h"
+#include "serialization/state_codec.h"
 
 namespace memtide {
 namespace {
@@ -81,9 +82,17 @@ class UtilityMarketPolicy final : public MarketPolicy {
   }
   TimePoint plan_trades(Market& market) override;
   std::string get_bid(TenantId tenant, Incarnation lender, const MarketView& view) override;
+  std::string save_state() const override { return encode_state(*this); }
+  Result<> restore_state(std::string_view bytes) override { return decode_state(bytes, *this); }
+
+  void visit_state(auto& visit) { visit(random_, local_market_, buyers_, refusals_); }
 
  private:
   struct Buyer {
+    void visit_state(auto& visit) {
+      visit(selector, next_return_time, refusal_time, has_failed, growth_bytes, attempt_time);
+    }
+
     LenderSelector selector;
     TimePoint next_return_time;
     std::optional<TimePoint> refusal_time;  // Of its last request, if that was refused.

@@ -12,6 +12,8 @@ inline constexpr double kChangeFactor = 2;
 inline constexpr double kChangeLogLikelihood = 12;
 
 struct EventCount {
+  void visit_state(auto& visit) { visit(count, exposure); }
+
   double count = 0;
   double exposure = 0;  // Positive: seconds or requests.
 };

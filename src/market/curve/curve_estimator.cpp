@@ -14,6 +14,7 @@
 #include "market/curve/reuse_history.h"
 #include "market/curve/shadow_queue.h"
 #include "market/curve/unread_write_sample.h"
+#include "serialization/state_codec.h"
 
 namespace memtide {
 namespace {
@@ -55,6 +56,12 @@ struct CurveEstimator::State {
         curve(std::make_shared<MissCurve>(MissCurve{.tenant_bytes = tenant_bytes})) {}
 
   std::mutex buffer_mutex;  // Guards the next two members. Held only to append or to swap.
+  // Without the few events that have not been applied.
+  void visit_state(auto& visit) {
+    visit(unix_now, queue, large_items, unread_writes, applied_unix_now, history, curve, interval_counts,
+          interval_event_count, interval_start, interval_start_get_count);
+  }
+
   std::vector<KeyEvent> buffered_events;
   UnixSeconds unix_now = 0;
 
@@ -193,6 +200,17 @@ void CurveEstimator::publish_queue_state() {
   store_if_changed(threshold_per_byte_, state_->large_items.get_threshold_per_byte());
   store_if_changed(generation_salt_,
                    hash_integer(state_->queue.get_head_generation(), std::bit_cast<uintptr_t>(this)));
+}
+
+void CurveEstimator::visit_state(StateWriter& visit) const {
+  const std::scoped_lock lock(state_->queue_mutex, state_->buffer_mutex);
+  visit(*state_);
+}
+
+void CurveEstimator::visit_state(StateReader& visit) {
+  visit(*state_);
+  require_state(state_->curve != nullptr, "the estimator has no curve");
+  publish_queue_state();
 }
 
 }  // namespace memtide

@@ -17,6 +17,9 @@
 
 namespace memtide {
 
+class StateReader;
+class StateWriter;
+
 class CurveEstimator {
  public:
   // Memory grows with the keys seen, up to 0.5% of `tenant_bytes` but between 0.7 MB and 5.6 MB.
@@ -49,6 +52,9 @@ class CurveEstimator {
                                                   Duration idle_age = kDefaultIdleAge);
 
   size_t get_memory_bytes() const;
+
+  void visit_state(StateWriter& visit) const;
+  void visit_state(StateReader& visit);
 
  private:
   struct State;

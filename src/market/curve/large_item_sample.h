@@ -26,8 +26,12 @@ class LargeItemSample {
   void correct_curve(TimePoint now, Duration idle_age, uint32_t uniform_threshold, MissCurve& curve);
   size_t get_memory_bytes() const;
 
+  void visit_state(auto& visit) { visit(threshold_per_byte_, entries_); }
+
  private:
   struct Entry {
+    void visit_state(auto& visit) { visit(item_bytes, last_use_time); }
+
     uint32_t item_bytes = 0;
     TimePoint last_use_time = TimePoint::max();  // The default stands for the next correct_curve.
   };

@@ -31,6 +31,11 @@ size_t find_bucket(double relative_distance);
 
 // The events of one time interval, classified by the shadow queue and scaled up from the sample.
 struct ReuseCounts {
+  void visit_state(auto& visit) {
+    visit(cold_misses, invalidated_misses, new_keys, new_key_bytes, stored_bytes, writes, read_writes,
+          max_reuse_bytes, reuses, returns);
+  }
+
   float cold_misses = 0;         // Keys never stored, or beyond the last bucket.
   float invalidated_misses = 0;  // Deleted or expired keys, which miss at any size.
   float new_keys = 0;            // Stores of keys that the shadow queue did not hold.
@@ -50,6 +55,8 @@ struct ReuseCounts {
 
 // Events by their age, in multiples of idle_age.
 struct AgeCounts {
+  void visit_state(auto& visit) { visit(young, recently_aged, aged); }
+
   double young = 0;          // Below 1.
   double recently_aged = 0;  // From 1 to 2.
   double aged = 0;           // From 1 on.
@@ -61,6 +68,14 @@ struct MissCurve {
     uint64_t cache_bytes;
     double miss_ratio;
   };
+
+  void visit_state(auto& visit) {
+    visit(tenant_bytes, interval_seconds, window_seconds, sampling_rate, rate_per_sample, get_rate,
+          cold_miss_rate, invalidated_miss_rate, new_key_rate, max_reuse_bytes, reuse_rates, surge_seconds,
+          demand_seconds, surge_stored_bytes, frontier_bytes, observed_bytes, retained_share, history,
+          history_seconds, write_ages, new_key_ages, idle_seconds, active_bytes, unread_write_bytes,
+          uniform_unread_write_bytes);
+  }
 
   uint64_t tenant_bytes = 0;
   double interval_seconds = 0;  // Since the previous curve: the resolution of its times.

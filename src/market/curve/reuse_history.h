@@ -31,6 +31,12 @@ class ReuseHistory {
   // The queue's head generation when the request rate last fell.
   uint32_t get_pause_generation() const { return pause_generation_; }
 
+  void visit_state(auto& visit) {
+    visit(tenant_bytes_, intervals_, shape_change_index_, rate_change_index_, sampling_rate_,
+          next_generation_, pause_, pause_generation_, surge_generation_, surge_seconds_, surge_stored_bytes_,
+          frontier_bytes_);
+  }
+
  private:
   // Changes of the shape are detected in these series: new keys, cold misses, and the reuses of each octave.
   static constexpr size_t kNewKeySeries = 0;
@@ -39,6 +45,8 @@ class ReuseHistory {
   static constexpr size_t kSeriesCount = kFirstOctaveSeries + 1 + ((kBucketCount - 2) / kBucketsPerOctave);
 
   struct Totals {
+    void visit_state(auto& visit) { visit(series, sampled_traffic, traffic, get_count, seconds); }
+
     std::array<double, kSeriesCount> series{};  // In samples.
     double sampled_traffic = 0;
     double traffic = 0;  // Gets and new keys.
@@ -48,6 +56,8 @@ class ReuseHistory {
     Totals& operator+=(const Totals& other);
   };
   struct Interval {
+    void visit_state(auto& visit) { visit(counts, totals, first_generation, frontier_bytes); }
+
     ReuseCounts counts;
     Totals totals;
     uint32_t first_generation = 0;

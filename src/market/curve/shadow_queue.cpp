@@ -5,6 +5,8 @@
 #include <limits>
 #include <numbers>
 
+#include "serialization/state_error.h"
+
 namespace memtide {
 namespace {
 
@@ -305,6 +307,10 @@ void ShadowQueue::sweep_entries(UnixSeconds now) {
 void ShadowQueue::set_sampling_rate(double rate) {
   threshold_ = std::max(1U, static_cast<uint32_t>(std::lround(rate * kSampleSpace)));
   sample_weight_ = static_cast<float>(1 / get_sampling_rate());
+}
+
+void ShadowQueue::finish_restore() const {
+  require_state(!generations_.empty(), "the shadow queue has no generation");
 }
 
 }  // namespace memtide

@@ -57,12 +57,26 @@ class ShadowQueue {
   double get_items_per_tenant_size() const { return items_per_tenant_size_; }
   size_t get_memory_bytes() const;
 
+  void visit_state(auto& visit) {
+    visit(tenant_bytes_, key_limit_, events_per_second_budget_, current_second_, current_second_event_count_,
+          is_over_budget_, threshold_, sample_weight_, entries_, open_misses_, generations_,
+          untracked_write_time_, pause_generation_, items_per_tenant_size_, events_until_sweep_);
+  }
+  void finish_restore() const;
+
  private:
   static constexpr size_t kMinEventsPerSweep = 256;
 
   // A pair of halves instead of uint64_t, whose alignment would add 4 bytes to each slot.
   using Key = std::pair<uint32_t, uint32_t>;
   struct Entry {
+    void visit_state(auto& visit) {
+      uint32_t bytes_and_flag = (item_bytes << 1) | (is_unread_write ? 1 : 0);
+      visit(generation, bytes_and_flag, expiry);
+      item_bytes = bytes_and_flag >> 1;
+      is_unread_write = (bytes_and_flag & 1) != 0;
+    }
+
     uint32_t generation;
     uint32_t item_bytes : 31;  // 0 for a deleted or expired key.
     bool is_unread_write : 1;
@@ -70,6 +84,8 @@ class ShadowQueue {
   };
   // Covers the numbers from first_number up to the next generation's.
   struct Generation {
+    void visit_state(auto& visit) { visit(first_number, sampled_bytes, last_use_time, unread_write_count); }
+
     uint32_t first_number;
     uint64_t sampled_bytes;
     TimePoint last_use_time = TimePoint::max();  // The default stands for the next record_time.

@@ -11,6 +11,8 @@
 namespace memtide {
 
 struct TenantReport {
+  void visit_state(auto& visit) { visit(curve, counters, usage, page_limit); }
+
   std::shared_ptr<const MissCurve> curve;  // Null before the first report.
   CacheCounters counters;
   CacheUsage usage;

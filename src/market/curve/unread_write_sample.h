@@ -26,8 +26,12 @@ class UnreadWriteSample {
                                          const ShadowQueue& queue);
   size_t get_memory_bytes() const;
 
+  void visit_state(auto& visit) { visit(entries_); }
+
  private:
   struct Entry {
+    void visit_state(auto& visit) { visit(write_time, generation, expiry); }
+
     TimePoint write_time = TimePoint::max();  // The default stands for the next measure_distance.
     std::optional<uint32_t> generation;
     UnixSeconds expiry = 0;

@@ -23,6 +23,10 @@ class FillRateEstimator {
   bool is_growing() const { return is_growing_; }  // In the last interval.
   double get_total_growth_bytes() const { return total_growth_bytes_; }
 
+  void visit_state(auto& visit) {
+    visit(written_bytes_mark_, garbage_bytes_mark_, bytes_per_second_, total_growth_bytes_, is_growing_);
+  }
+
  private:
   double written_bytes_mark_ = 0;
   double garbage_bytes_mark_ = 0;

@@ -17,6 +17,8 @@ enum class PageClass : uint8_t {
 };
 
 struct Price {
+  void visit_state(auto& visit) { visit(page_class, hits_per_second, refill_misses); }
+
   PageClass page_class = PageClass::kEmpty;
   float hits_per_second = 0;  // Weighted, like the next member.
   // The one-off cost of taking the page: a miss for each of its items that would have been read again.

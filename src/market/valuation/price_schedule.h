@@ -13,6 +13,8 @@ class PriceSchedule {
  public:
   // The price of the positions from first_page up to, but excluding, end_page.
   struct Step {
+    void visit_state(auto& visit) { visit(first_page, end_page, price); }
+
     uint32_t first_page;
     uint32_t end_page;
     Price price;
@@ -38,6 +40,8 @@ class PriceSchedule {
   Price compute_best_mean_price(uint32_t position, uint32_t extra_pages) const;
   const std::vector<Step>& get_steps() const { return steps_; }
   uint32_t get_end_page() const { return steps_.empty() ? 0 : steps_.back().end_page; }
+
+  void visit_state(auto& visit) { visit(steps_); }
 
  private:
   std::vector<Step> steps_;

@@ -74,6 +74,15 @@ class TenantAccount {
   // Borrowed pages that have been idle for long enough to be returned without a recall.
   uint32_t get_surplus_pages(TimePoint now) const;
 
+  void visit_state(auto& visit) {
+    bool is_curve_evaluated = evaluated_curve_ == report_.curve;
+    visit(state_, page_bytes_, report_, report_time_, writer_wait_start_time_, is_valuation_outdated_, fill_,
+          recent_growth_bytes_, recent_evicted_bytes_, recall_seconds_, has_evicted_under_notice_,
+          is_curve_evaluated, curve_valuation_, valuation_, needed_pages_, peak_protected_pages_,
+          peak_end_time_, unsellable_pages_, surplus_start_time_);
+    if (is_curve_evaluated) evaluated_curve_ = report_.curve;
+  }
+
  private:
   uint32_t get_held_pages() const { return state_.local_pages + state_.remote_pages; }
   // The local pages that it is entitled to, and needs now.

@@ -11,6 +11,11 @@ namespace memtide {
 
 // No ask is below a bid at its position.
 struct Valuation {
+  void visit_state(auto& visit) {
+    visit(bids, recall_bids, asks, active_pages, credit_pages, protected_pages, protected_write_pages,
+          is_surging);
+  }
+
   PriceSchedule bids;  // For any page. They rest on evidence.
   // For the pages of its own size that others hold. They also cover the items that it would evict.
   PriceSchedule recall_bids;

@@ -1,3 +1,3 @@
 memtide_add_library(server_control
   SOURCES control_plane.cpp managed_cache.cpp transfer_rate.cpp
-  DEPENDS memtide_cache memtide_cluster_tracker memtide_config memtide_market_auction memtide_page)
+  DEPENDS memtide_cache_manifest memtide_cluster_tracker memtide_config memtide_market_auction memtide_page)

@@ -2,6 +2,9 @@
 
 #include "base/arithmetic.h"
 #include "base/log.h"
+#include "base/system/parallel.h"
+#include "serialization/checked_state.h"
+#include "serialization/state_codec.h"
 #include "server/control/transfer_rate.h"
 
 namespace memtide {
@@ -12,6 +15,34 @@ constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 // For each lease. They bound the size of a heartbeat.
 constexpr uint32_t kMaxReportedEmptyPages = 1024;
 constexpr uint32_t kMaxReportedColdPages = 4096;
+
+// A Lender, without what the transport has observed.
+struct SavedLender {
+  void visit_state(auto& visit) { visit(incarnation, address, rack, deadline); }
+
+  Incarnation incarnation = 0;
+  std::string address;
+  std::string rack;
+  TimePoint deadline;
+};
+
+// Calls `task` for each index in parallel, and throws the first error with the tenant's name.
+void run_for_tenants(const std::vector<std::pair<TenantId, std::string>>& names,
+                     absl::FunctionRef<void(size_t)> task) {
+  std::vector<Result<>> results(names.size());
+  run_in_parallel(names.size(), std::max(1U, std::thread::hardware_concurrency()),
+                  [&](size_t index) { results[index] = catch_state_error([&] { task(index); }); });
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (!results[index])
+      throw StateError(fmt::format("tenant {:?}: {}", names[index].second, results[index].error()));
+  }
+}
+
+template <typename T>
+T get_value_or_throw(Result<T> result) {
+  if (!result) throw StateError(result.error());
+  if constexpr (!std::is_void_v<T>) return *std::move(result);
+}
 
 PagesByLender group_by_lender(std::span<const RemotePage> pages) {
   PagesByLender pages_by_lender;
@@ -86,6 +117,68 @@ Lender* ControlPlane::find_lender(Incarnation lender) const {
   return found == lenders_.end() ? nullptr : found->second.get();
 }
 
+Result<std::vector<std::string>> ControlPlane::save_state() const {
+  if (tracker_.has_stopping_tenant()) return make_error("a removed tenant is still stopping");
+  std::vector<std::pair<TenantId, std::string>> names;
+  names.reserve(tenants_.size());
+  for (const auto& [id, tenant] : tenants_) names.emplace_back(id, tenant->get_name());
+  std::vector<SavedLender> lenders;
+  lenders.reserve(lenders_.size());
+  for (const auto& [incarnation, lender] : lenders_)
+    lenders.push_back({incarnation, lender->get_address(), lender->get_rack(), lender->get_lease_deadline()});
+  std::vector<std::string> parts(1 + names.size());
+  const auto save_parts = [&] {
+    parts[0] = append_state_trailer(encode_state(tracker_.save_state(), lenders, names));
+    run_for_tenants(
+        names, [&](size_t index) { parts[1 + index] = tenants_.at(names[index].first)->save_manifest(); });
+  };
+  return catch_state_error(save_parts).map([&] { return std::move(parts); });
+}
+
+Result<> ControlPlane::restore_state(std::span<const std::string_view> parts) {
+  return catch_state_error([&] {
+    std::string_view tracker_state;
+    std::vector<SavedLender> lenders;
+    std::vector<std::pair<TenantId, std::string>> names;
+    read_state(verify_state_trailer(parts.empty() ? "" : parts.front()), tracker_state, lenders, names);
+    require_state(parts.size() == 1 + names.size(), "the state has {} manifests for {} tenants",
+                  parts.size() - 1, names.size());
+    get_value_or_throw(tracker_.restore_state(tracker_state));
+    for (const auto& [incarnation, address, rack, deadline] : lenders) {
+      const auto lender = std::make_shared<Lender>(incarnation, address, rack);
+      lender->set_lease_deadline(deadline);
+      lenders_[incarnation] = lender;
+    }
+    restore_tenants(names, parts.subspan(1));
+    for (const auto& [first_page, page_count] : tracker_.list_pool_ranges())
+      host_.populate_pages(first_page, page_count);
+    // The new transport suspects no lender, so it would never report the end of an outage.
+    host_.post_task([this, lenders] {
+      for (const SavedLender& lender : lenders)
+        tracker_.on_lender_event(lender.incarnation, LenderEvent::kReachable, host_.get_time());
+    });
+  });
+}
+
+void ControlPlane::restore_tenants(const std::vector<std::pair<TenantId, std::string>>& names,
+                                   std::span<const std::string_view> manifests) {
+  std::vector<TenantManifest> opened(names.size());
+  run_for_tenants(names, [&](size_t index) {
+    opened[index] = get_value_or_throw(TenantManifest::open_manifest(manifests[index]));
+  });
+  for (size_t index = 0; index < names.size(); ++index) {
+    const auto& [id, name] = names[index];
+    const TenantManifest::Header& header = opened[index].get_header();
+    require_state(!tenants_.contains(id), "tenant {:?} has the id of another", name);
+    apply_effect(effect::StartTenant{.tenant = id,
+                                     .settings = {.name = name, .size_pages = header.size_pages},
+                                     .restored_secret = header.secret});
+  }
+  run_for_tenants(names, [&](size_t index) {
+    get_value_or_throw(tenants_.at(names[index].first)->restore_manifest(opened[index]));
+  });
+}
+
 Cache& ControlPlane::get_changing_cache(TenantId tenant) {
   ManagedCache& managed = *tenants_.at(tenant);
   managed.expedite_report();
@@ -130,6 +223,10 @@ void ControlPlane::apply_effect(const effect::StartTenant& effect) {
   callbacks.return_remote_pages = [this, tenant](const std::vector<RemotePage>& pages) {
     for (auto& [lender, leased] : group_by_lender(pages))
       return_remote_pages(tenant, lender, std::move(leased));
+  };
+  callbacks.find_lender = [this](Incarnation incarnation) {
+    Lender* lender = find_lender(incarnation);
+    return lender != nullptr ? lender->shared_from_this() : nullptr;
   };
   tenants_[tenant] = &host_.start_tenant(effect, std::move(callbacks));
   log_event(LogLevel::kInfo, "tenant_started", "tenant={:?} size_pages={}", effect.settings.name,

@@ -8,6 +8,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
+#include <string_view>
 #include <unordered_map>
 
 #include "cluster/tracker/tracker.h"
@@ -59,6 +61,13 @@ class ControlPlane {
   // Null if this server has no session with `lender`.
   Lender* find_lender(Incarnation lender) const;
 
+  // Returns the state of the tracker, and then each tenant's TenantManifest. Requires what saving those does,
+  // and that the tasks which the tenants have posted have run. The server can continue afterwards.
+  Result<std::vector<std::string>> save_state() const;
+  // Takes the place of the tracker's first settings, and starts the tenants. Neither workers nor maintenance
+  // may run meanwhile. It does not change the arena. After an error, the server can only be destroyed.
+  Result<> restore_state(std::span<const std::string_view> parts);
+
  private:
   void apply_effect(effect::SendControl& effect);
   void apply_effect(effect::SendGossip& effect);
@@ -81,6 +90,10 @@ class ControlPlane {
   void apply_effect(const effect::ExposePages& effect);
   void apply_effect(const effect::FencePages& effect);
   static void apply_effect(const effect::Log& effect);
+
+  // Throws StateError.
+  void restore_tenants(const std::vector<std::pair<TenantId, std::string>>& names,
+                       std::span<const std::string_view> manifests);
 
   // The tenant's usage is about to change, so this also expedites its report.
   Cache& get_changing_cache(TenantId tenant);

@@ -28,6 +28,7 @@ ManagedCache::ManagedCache(const effect::StartTenant& start, CacheOptions option
       on_pressure_(std::move(options.callbacks.report_memory_pressure)),
       transfer_(transfer, [this] { request_maintenance(); }) {
   options.size_pages = start.settings.size_pages;
+  if (start.pages.empty()) options.secret = start.restored_secret;
   options.callbacks.request_maintenance = [this] {
     request_maintenance();
     if (burst_detector_.record_request()) report_pressure();

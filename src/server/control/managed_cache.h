@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "cache/cache.h"
+#include "cache/manifest/tenant_manifest.h"
 #include "cluster/core/effects.h"
 #include "config/config.h"
 #include "market/curve/tenant_report.h"
@@ -28,6 +28,12 @@ class ManagedCache {
   const std::string& get_name() const { return name_; }
   const std::shared_ptr<Cache>& get_cache() const { return cache_; }
   const ObservedPageTransfer& get_transfer() const { return transfer_; }
+
+  // See TenantManifest. Any thread can call them.
+  std::string save_manifest() const { return TenantManifest::save_tenant(*cache_, estimator_); }
+  Result<> restore_manifest(const TenantManifest& manifest) {
+    return manifest.restore_tenant(*cache_, estimator_);
+  }
 
   void apply_config(const TenantConfig& config);
   void request_maintenance() const { on_maintenance_request_(); }

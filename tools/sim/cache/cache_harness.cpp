@@ -5,37 +5,39 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "cache/manifest/tenant_manifest.h"
 
 namespace memtide {
 
 CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<MetadataBudget> metadata_budget)
     : arena_(options.page_bytes, options.local_pages + options.spare_pages),
       network_(options.seed),
-      estimator_(uint64_t{options.page_bytes} * options.local_pages),
+      estimator_(std::make_unique<CurveEstimator>(uint64_t{options.page_bytes} * options.local_pages)),
       released_local_pages_(options.spare_pages),
       leased_pages_(kLenderCount + options.extra_racks.size()) {
   std::iota(released_local_pages_.begin(), released_local_pages_.end(), options.local_pages);
-  CacheOptions cache_options{.size_pages = options.local_pages,
-                             .worker_count = options.worker_count,
-                             .maintenance_thread_count = options.job_thread_count,
-                             .slots_per_job_thread = 1,
-                             .secret = options.seed,
-                             .runs_in_virtual_time = true,
-                             .survivor_policy = options.survivor_policy,
-                             .metadata_budget = std::move(metadata_budget)};
-  cache_options.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
-  cache_options.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
+  cache_options_ = {.size_pages = options.local_pages,
+                    .worker_count = options.worker_count,
+                    .maintenance_thread_count = options.job_thread_count,
+                    .slots_per_job_thread = 1,
+                    .secret = options.seed,
+                    .runs_in_virtual_time = true,
+                    .survivor_policy = options.survivor_policy,
+                    .metadata_budget = std::move(metadata_budget)};
+  cache_options_.callbacks.request_maintenance = [this] { is_maintenance_requested_ = true; };
+  cache_options_.callbacks.return_local_pages = [this](const std::vector<PageIndex>& pages) {
     const std::scoped_lock lock(mutex_);
     for (const PageIndex page : pages) std::memset(arena_.get_page(page), 0xA5, arena_.get_page_bytes());
     released_local_pages_.insert(released_local_pages_.end(), pages.begin(), pages.end());
   };
-  cache_options.callbacks.return_remote_pages = [this](const std::vector<RemotePage>& pages) {
+  cache_options_.callbacks.return_remote_pages = [this](const std::vector<RemotePage>& pages) {
     const std::scoped_lock lock(mutex_);
     for (const RemotePage& page : pages) leased_pages_[page.lender->get_incarnation() - 1].erase(page.page);
   };
+  cache_options_.callbacks.find_lender = [this](Incarnation lender) { return lenders_.at(lender - 1); };
   std::vector<PageIndex> pages(options.local_pages);
   std::iota(pages.begin(), pages.end(), 0);
-  cache_ = std::make_unique<Cache>(cache_options, pages, arena_, network_, estimator_);
+  cache_ = std::make_unique<Cache>(cache_options_, pages, arena_, network_, *estimator_);
   cache_->set_compression_enabled(options.compresses_values);
   cache_->set_max_value_bytes(std::min(64 * kMiB, uint64_t{options.page_bytes} * options.local_pages / 2));
   for (Incarnation lender = 1; lender <= kLenderCount; ++lender) {
@@ -104,6 +106,23 @@ size_t CacheHarness::get_released_local_count() const {
   return released_local_pages_.size();
 }
 
+std::string CacheHarness::save_manifest() const { return TenantManifest::save_tenant(*cache_, *estimator_); }
+
+Result<> CacheHarness::restore_manifest(std::string_view bytes) {
+  return TenantManifest::open_manifest(bytes).and_then([&](const TenantManifest& manifest) {
+    CacheOptions options = cache_options_;
+    options.secret = manifest.get_header().secret;
+    auto estimator = std::make_unique<CurveEstimator>(uint64_t{arena_.get_page_bytes()} * options.size_pages);
+    auto cache = std::make_unique<Cache>(options, std::span<const PageIndex>(), arena_, network_, *estimator);
+    return manifest.restore_tenant(*cache, *estimator).map([&] {
+      cache->release_restored_chains();
+      cache_ = std::move(cache);
+      estimator_ = std::move(estimator);
+      is_maintenance_requested_ = true;
+    });
+  });
+}
+
 void CacheHarness::finish_maintenance() {
   is_maintenance_requested_ = false;
   while (run_maintenance_step() || network_.deliver_transfer()) {
@@ -131,6 +150,11 @@ bool TestClient::resume_batch() {
   const Status status = execute_batch();
   if (status == Status::kWouldBlock) harness_.serve_blocked_client();
   return status == Status::kOk;
+}
+
+void TestClient::discard_state() {
+  reader_.deliver_reads();
+  state_.clear();
 }
 
 Status TestClient::execute_batch() {

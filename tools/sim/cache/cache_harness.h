@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "cache/cache_access.h"
 #include "market/curve/curve_estimator.h"
 #include "tools/sim/cache/fake_network.h"
@@ -37,7 +38,8 @@ class CacheHarness {
                         std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>());
 
   Cache& get_cache() { return *cache_; }
-  CurveEstimator& get_estimator() { return estimator_; }
+  CurveEstimator& get_estimator() { return *estimator_; }
+  const PageArena& get_arena() const { return arena_; }
   FakeNetwork& get_network() { return network_; }
   Lender& get_lender(Incarnation lender) { return *lenders_[lender - 1]; }
   uint64_t get_counter(Counter counter) const { return cache_->get_counters()[counter]; }
@@ -61,6 +63,11 @@ class CacheHarness {
   void restore_local_pages();
   size_t get_released_local_count() const;
 
+  // These two are not thread-safe. See TenantManifest.
+  std::string save_manifest() const;
+  // Replaces the cache, unless it fails. Every TestClient has discarded its state.
+  Result<> restore_manifest(std::string_view bytes);
+
   // Returns true if more work is ready.
   bool run_maintenance_step();
   // What happens while a connection is parked: a step, or else a transfer, or else a millisecond passes.
@@ -76,7 +83,8 @@ class CacheHarness {
 
   PageArena arena_;
   FakeNetwork network_;
-  CurveEstimator estimator_;
+  std::unique_ptr<CurveEstimator> estimator_;
+  CacheOptions cache_options_;
   std::vector<std::shared_ptr<Lender>> lenders_;
   std::atomic<int64_t> milliseconds_{0};
   std::atomic<bool> is_maintenance_requested_{false};
@@ -112,6 +120,8 @@ class TestClient {
   // Delivers pending reads, and executes until the batch ends or needs another round trip or a wait. Returns
   // true if it has ended.
   bool resume_batch();
+  // The rest of the batch starts anew, as after an upgrade.
+  void discard_state();
   const std::vector<Reply>& get_replies() const { return replies_; }
   uint64_t get_remote_read_bytes() const { return reader_.get_read_bytes(); }
 

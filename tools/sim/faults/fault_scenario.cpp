@@ -50,6 +50,8 @@ class SwitchedPolicy : public MarketPolicy {
   }
   Supply get_supply(const MarketView& view) override { return policy_->get_supply(view); }
   TenantPrices get_prices(TenantId tenant) const override { return policy_->get_prices(tenant); }
+  std::string save_state() const override { return policy_->save_state(); }
+  Result<> restore_state(std::string_view bytes) override { return policy_->restore_state(bytes); }
 
  private:
   std::unique_ptr<MarketPolicy> policy_;
@@ -79,21 +81,30 @@ class FaultScenario {
   }
 
  private:
+  std::unique_ptr<MarketPolicy> make_policy(uint64_t seed) const {
+    return std::make_unique<SwitchedPolicy>(
+        options_.policy == PolicyKind::kRandom ? make_random_policy(seed) : make_market_policy(seed),
+        is_trading_);
+  }
+
+  // It draws no random number of the fleet, so upgrades must not change the messages of a run.
+  void upgrade_at_random(ServerProcess& process) {
+    const uint64_t bits = hash_integer(step_count_, options_.seed);
+    if (static_cast<double>(bits) >= options_.upgrade_rate * 0x1p64) return;
+    process.upgrade_tracker(make_policy(bits));
+    ++result_.upgrade_count;
+  }
+
   FleetOptions make_fleet_options() {
     Random random(~options_.seed);
     return {.seed = options_.seed,
-            .make_policy =
-                [this](size_t, uint64_t seed) {
-                  return std::make_unique<SwitchedPolicy>(options_.policy == PolicyKind::kRandom
-                                                              ? make_random_policy(seed)
-                                                              : make_market_policy(seed),
-                                                          is_trading_);
-                },
+            .make_policy = [this](size_t, uint64_t seed) { return make_policy(seed); },
             .cache_timing = {.max_delay = random.draw_boolean(0.5) ? 1ms : 60ms,
                              .max_batch_pages = random.draw_integer(8, 32)},
             .after_step =
                 [this](size_t server) {
                   ++step_count_;
+                  upgrade_at_random(*fleet_.get_process(server));
                   trace_trades(*fleet_.get_process(server));
                   checker_.check_step(fleet_, server);
                 },

@@ -16,6 +16,7 @@ struct ScenarioOptions {
   uint64_t seed = 0;
   PolicyKind policy = PolicyKind::kProduction;
   Duration fault_duration = std::chrono::seconds(30);
+  double upgrade_rate = 0;  // The share of the steps after which a restored tracker takes over.
   // Gets a line for each fault and each trade, if set.
   std::function<void(const std::string&)> trace;
 };
@@ -25,6 +26,7 @@ struct ScenarioResult {
   uint64_t message_digest = 0;  // Of all messages in order: equal for equal runs.
   // From healing until ownership is permanently exact. It is 0 in runs that keep trading after healing.
   Duration recovery_time{};
+  uint64_t upgrade_count = 0;
   std::map<std::string, uint64_t> fault_counts;
   std::map<std::string, uint64_t> event_counts;
 };

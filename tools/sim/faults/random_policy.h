@@ -22,6 +22,8 @@ class InactivePolicy : public MarketPolicy {
   std::string get_bid(TenantId, Incarnation, const MarketView&) override { return {}; }
   Supply get_supply(const MarketView&) override { return {.idle_pages = 1, .lendable_pages = 1}; }
   TenantPrices get_prices(TenantId) const override { return {}; }
+  std::string save_state() const override { return {}; }
+  Result<> restore_state(std::string_view) override { return {}; }
 };
 
 }  // namespace memtide::sim

@@ -9,22 +9,28 @@ using namespace std::chrono_literals;
 ServerProcess::ServerProcess(Environment environment, const TrackerOptions& options,
                              std::unique_ptr<MarketPolicy> policy)
     : environment_(std::move(environment)),
-      node_(options.node),
       clock_base_(environment_.random.draw_duration({}, 1000h)),  // Clocks share no origin.
       clock_base_time_(environment_.events.get_time()),
-      tracker_(options, std::move(policy), clock_base_) {}
+      options_(options),
+      tracker_(std::in_place, options, std::move(policy), clock_base_) {}
 
 void ServerProcess::run_step(Step step) {
   if (is_paused_) {
     deferred_steps_.push_back(std::move(step));
     return;
   }
-  step(tracker_, get_local_time());
-  for (const Effect& effect : tracker_.take_effects()) {
+  step(*tracker_, get_local_time());
+  for (const Effect& effect : tracker_->take_effects()) {
     std::visit([this](const auto& alternative) { this->apply_effect(alternative); }, effect);
   }
   schedule_tick();
   environment_.after_step();
+}
+
+void ServerProcess::upgrade_tracker(std::unique_ptr<MarketPolicy> policy) {
+  const std::string state = tracker_->save_state();
+  tracker_.emplace(options_, std::move(policy), get_local_time());
+  require_success(tracker_->restore_state(state));
 }
 
 void ServerProcess::set_paused(bool is_paused) {
@@ -61,7 +67,7 @@ void ServerProcess::schedule_action(Duration delay, std::function<void(ServerPro
 }
 
 void ServerProcess::schedule_tick() {
-  const TimePoint tick = std::max(tracker_.get_next_tick(), get_local_time());
+  const TimePoint tick = std::max(tracker_->get_next_tick(), get_local_time());
   if (tick >= scheduled_tick_) {
     return;
   }
@@ -140,17 +146,17 @@ ModelCache* ServerProcess::find_cache(TenantId tenant) {
 
 ModelCache& ServerProcess::get_cache(TenantId tenant) {
   require_condition(tenants_.contains(tenant) && !tenants_.at(tenant).is_stopping,
-                    "{}: an effect names tenant {}, which is not running", node_.name, tenant);
+                    "{}: an effect names tenant {}, which is not running", get_node().name, tenant);
   return tenants_.at(tenant).cache;
 }
 
 ServerProcess::PageUse& ServerProcess::get_unused_page(PageIndex page) {
   require_condition(page < page_uses_.size() && page_uses_[page].is_populated,
-                    "{}: page {} is not in the pool", node_.name, page);
+                    "{}: page {} is not in the pool", get_node().name, page);
   PageUse& use = page_uses_[page];
   require_condition(use.tenant == kNoTenant && use.borrower == 0,
-                    "{}: page {} is reassigned while tenant {} or borrower {:x} can access it", node_.name,
-                    page, use.tenant, use.borrower);
+                    "{}: page {} is reassigned while tenant {} or borrower {:x} can access it",
+                    get_node().name, page, use.tenant, use.borrower);
   return use;
 }
 
@@ -165,7 +171,8 @@ void ServerProcess::apply_effect(const effect::SendGossip& effect) const {
 void ServerProcess::apply_effect(const effect::PopulatePages& effect) {
   page_uses_.resize(std::max<size_t>(page_uses_.size(), effect.first_page + effect.page_count));
   for (PageUse& use : std::span(page_uses_).subspan(effect.first_page, effect.page_count)) {
-    require_condition(!std::exchange(use.is_populated, true), "{}: a page enters the pool twice", node_.name);
+    require_condition(!std::exchange(use.is_populated, true), "{}: a page enters the pool twice",
+                      get_node().name);
   }
 }
 
@@ -176,15 +183,15 @@ void ServerProcess::apply_effect(const effect::DiscardPages& effect) {
 }
 
 void ServerProcess::apply_effect(const effect::StartTenant& effect) {
-  require_condition(effect.pages.size() >= kMinTenantPages, "{}: tenant {} starts with {} pages", node_.name,
-                    effect.tenant, effect.pages.size());
+  require_condition(effect.pages.size() >= kMinTenantPages, "{}: tenant {} starts with {} pages",
+                    get_node().name, effect.tenant, effect.pages.size());
   tenants_[effect.tenant].name = effect.settings.name;
   apply_effect(effect::AddLocalPages{.tenant = effect.tenant, .pages = effect.pages});
 }
 
 void ServerProcess::apply_effect(const effect::StopTenant& effect) {
   require_condition(get_cache(effect.tenant).get_remote_pages().empty(),
-                    "{}: tenant {} stops with remote pages", node_.name, effect.tenant);
+                    "{}: tenant {} stops with remote pages", get_node().name, effect.tenant);
   tenants_.at(effect.tenant).is_stopping = true;
   schedule_action(draw_cache_delay(), [this, tenant = effect.tenant](ServerProcess&) {
     run_step([this, tenant](Tracker& tracker, TimePoint now) {
@@ -221,7 +228,8 @@ void ServerProcess::apply_effect(const effect::ListColdPages& effect) {
 }
 
 void ServerProcess::apply_effect(const effect::AddRemotePages& effect) {
-  require_condition(can_use_lender(effect.lender), "{}: pages are added without a valid lease", node_.name);
+  require_condition(can_use_lender(effect.lender), "{}: pages are added without a valid lease",
+                    get_node().name);
   get_cache(effect.tenant).add_remote_pages(effect.lender, effect.pages);
 }
 
@@ -245,7 +253,8 @@ void ServerProcess::apply_effect(const effect::SetLeaseDeadline& effect) {
 void ServerProcess::apply_effect(const effect::RemoveLender& effect) {
   for (const auto& [id, tenant] : tenants_) {
     require_condition(!tenant.cache.get_remote_pages().contains(effect.lender),
-                      "{}: a lender is removed while tenant '{}' holds its pages", node_.name, tenant.name);
+                      "{}: a lender is removed while tenant '{}' holds its pages", get_node().name,
+                      tenant.name);
   }
   lease_deadlines_.erase(effect.lender);
 }
@@ -254,7 +263,7 @@ void ServerProcess::apply_effect(const effect::ExposePages& effect) {
   for (const PageIndex page : effect.pages) {
     PageUse& use = get_unused_page(page);
     require_condition(effect.generation > use.generation, "{}: page {} gets generation {} after {}",
-                      node_.name, page, effect.generation, use.generation);
+                      get_node().name, page, effect.generation, use.generation);
     use.borrower = effect.borrower;
     use.generation = effect.generation;
   }

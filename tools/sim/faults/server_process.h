@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -56,14 +57,16 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
 
   // Runs `step` and its effects now or, while the process is paused, when it resumes.
   void run_step(Step step);
+  // Replaces the tracker by one with `policy` and the saved state, as an upgrade does.
+  void upgrade_tracker(std::unique_ptr<MarketPolicy> policy);
   void set_paused(bool is_paused);
   // The server's clock advances by `rate` seconds in each simulated second.
   void set_clock_rate(double rate);
 
   TimePoint get_local_time() const;
   bool is_paused() const { return is_paused_; }
-  const NodeIdentity& get_node() const { return node_; }
-  const Tracker& get_tracker() const { return tracker_; }
+  const NodeIdentity& get_node() const { return options_.node; }
+  const Tracker& get_tracker() const { return *tracker_; }
   const std::map<TenantId, Tenant>& get_tenants() const { return tenants_; }
   const std::vector<PageUse>& get_page_uses() const { return page_uses_; }
   // True if the lease deadline lets the caches use their pages at `lender` now.
@@ -108,12 +111,12 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   static void apply_effect(const effect::Log& /*effect*/) {}
 
   Environment environment_;
-  NodeIdentity node_;
   // The clock showed clock_base_ at the simulated time clock_base_time_.
   TimePoint clock_base_;
   TimePoint clock_base_time_;
   double clock_rate_ = 1;
-  Tracker tracker_;
+  const TrackerOptions options_;
+  std::optional<Tracker> tracker_;
   TimePoint scheduled_tick_ = TimePoint::max();
   uint64_t tick_generation_ = 0;
   bool is_paused_ = false;

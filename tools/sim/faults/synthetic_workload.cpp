@@ -29,6 +29,8 @@ void SyntheticWorkload::schedule_reports() {
             draw_phase(load, tenant.settings.size_pages, node.page_bytes);
           }
           advance_load(load, process->get_tenants().at(tenant.id).cache, node.page_bytes);
+          // The market evaluates each curve object once, and an upgrade replaces the object.
+          load.report.curve = std::make_shared<const MissCurve>(*load.report.curve);
           tracker.on_tenant_report(tenant.id, load.report, now);
         }
       });

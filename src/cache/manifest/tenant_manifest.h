@@ -1,0 +1,48 @@
+// All of a tenant that is not in its pages: the segment table with its copies, the locations of the index and
+// the directories, the chain heads, dictionaries, keys and seeds, and the state of eviction and of the
+// estimator. A manifest and the pages are the whole tenant. Its size follows the segments and the chains, not
+// the records.
+//
+// At most one process may serve a manifest, and only if no page has changed since it was saved.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "cache/cache.h"
+
+namespace memtide {
+
+class TenantManifest {
+ public:
+  // What a cache must be constructed with.
+  struct Header {
+    void visit_state(auto& visit) { visit(page_bytes, size_pages, secret, segment_bytes, shard_count); }
+    bool operator==(const Header&) const = default;
+
+    uint32_t page_bytes = 0;
+    uint32_t size_pages = 0;  // These two as in CacheOptions.
+    uint64_t secret = 0;
+    uint32_t segment_bytes = 0;  // These two follow from the sizes, in every program.
+    uint32_t shard_count = 0;
+  };
+
+  // Requires that no thread is in a batch or in run_maintenance. Jobs and transfers can be unfinished. The
+  // cache can continue afterwards, which outdates the result. The result contains the tenant's keys.
+  static std::string save_tenant(const Cache& cache, const CurveEstimator& estimator);
+  // Verifies the checksum, the version and the header. `bytes` outlive the result.
+  static Result<TenantManifest> open_manifest(std::string_view bytes);
+
+  const Header& get_header() const { return header_; }
+  // Requires a cache without pages that no other thread has used yet. It neither reads nor writes the arena.
+  // After an error, the cache can only be destroyed.
+  Result<> restore_tenant(Cache& cache, CurveEstimator& estimator) const;
+
+ private:
+  Header header_;
+  std::string_view state_;
+};
+
+}  // namespace memtide
