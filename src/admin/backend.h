@@ -26,6 +26,10 @@ struct CacheSnapshot {
   Duration maintenance_cpu_time{};
   uint64_t peer_sent_bytes = 0;      // Pages that were written to lenders.
   uint64_t peer_received_bytes = 0;  // Items and pages that were read from lenders.
+  // See ReplicaReport.
+  double lender_survival_share = 1;
+  double rack_survival_share = 1;
+  uint64_t replicated_bytes = 0;
 };
 
 // A counter that /metrics exports as memtide_<name>_total.

@@ -179,6 +179,13 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
                     static_cast<double>(cache.usage.dictionary_bytes), labels);
   metrics.add_gauge("tenant_dictionaries", "Compression dictionaries in use.", cache.usage.dictionary_count,
                     labels);
+  metrics.add_gauge("tenant_lender_survival_share",
+                    "Remote hits that would survive the loss of any one lender.", cache.lender_survival_share,
+                    labels);
+  metrics.add_gauge("tenant_rack_survival_share", "Remote hits that would survive the loss of any one rack.",
+                    cache.rack_survival_share, labels);
+  metrics.add_counter("tenant_replicated_bytes", "Bytes written to replica pages.", cache.replicated_bytes,
+                      labels);
   metrics.add_gauge("tenant_connections", "Open client connections.",
                     static_cast<double>(cache.connections.open_connections), labels);
   metrics.add_gauge("tenant_pending_writes", "Delayed writes that later writes of their keys wait for.",

@@ -91,6 +91,8 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
       {"live_bytes", usage.live_bytes},
       {"compression_ratio", round_estimate(usage.get_compression_ratio())},
       {"compression_saved_bytes", usage.compression_saved_bytes},
+      {"lender_survival_share", cache != snapshot.caches.end() ? cache->second.lender_survival_share : 1},
+      {"rack_survival_share", cache != snapshot.caches.end() ? cache->second.rack_survival_share : 1},
       {"marginal_utility", tenant.prices.gain},
       {"marginal_loss", tenant.prices.loss},
       {"hit_ratio", rates.gets > 0 ? json(round_estimate(1 - rates.misses / rates.gets)) : json()},

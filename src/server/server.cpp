@@ -38,13 +38,17 @@ std::vector<NamedCounter> get_transport_counters(const PeerTransport& transport)
 
 CacheSnapshot make_cache_snapshot(const RunningTenant& tenant, TimePoint now) {
   const ConnectionCounters connections = tenant.get_connection_counters();
+  const ReplicaReport replicas = tenant.get_cache().get_replica_report(now);
   return {.counters = tenant.get_cache().get_counters(),
           .usage = tenant.get_cache().get_usage(now),
           .connections = connections,
           .latency = tenant.get_latency(),
           .maintenance_cpu_time = tenant.get_maintenance_cpu_time(),
           .peer_sent_bytes = tenant.get_transfer().get_written_bytes(),
-          .peer_received_bytes = tenant.get_transfer().get_read_bytes() + connections.remote_read_bytes};
+          .peer_received_bytes = tenant.get_transfer().get_read_bytes() + connections.remote_read_bytes,
+          .lender_survival_share = replicas.lender_survival_share,
+          .rack_survival_share = replicas.rack_survival_share,
+          .replicated_bytes = replicas.written_bytes};
 }
 
 void log_rejected_reload(const std::string& error) {

@@ -215,6 +215,23 @@ TEST_F(ReplicationTest, ACopyNeverWritesToAPageThatHasBeenPromoted) {
   EXPECT_FALSE(network_.has_transfer());
 }
 
+TEST_F(ReplicationTest, ACopyThatAMoveHasOvertakenIsDiscarded) {
+  network_.set_lender_link(kSecond, {.delay = 1h});
+  harness_.lease_replica_pages(kSecond, 1);
+  harness_.finish_maintenance();
+  ASSERT_TRUE(network_.has_transfer());
+  harness_.lease_pages(2, kFirstPageCount);
+  cache_.release_remote_pages(kFirst, kFirstPageCount);
+  harness_.finish_maintenance();
+  ASSERT_EQ(harness_.count_leased_pages(kFirst), 0);
+  harness_.advance_time(1h);
+  while (network_.deliver_transfer()) {
+  }
+  harness_.run_maintenance_step();
+  EXPECT_EQ(get_report().written_bytes, 0);
+  EXPECT_TRUE(cache_.list_replica_pages(kFirst, 1).empty());
+}
+
 TEST_F(ReplicationTest, ReusedSlotsReturnOnlyTheLatestValues) {
   replicate_all();
   harness_.lease_replica_pages(kSecond, 40);

@@ -107,6 +107,10 @@ void add_shard(json& total, const RunningServer& server, const json& shard) {
   }
   for (const char* key : {"marginal_utility", "reserved_seconds"})
     total[key] = std::max(total.value(key, 0.0), shard.value(key, 0.0));
+  for (const char* key : {"lender_survival_share", "rack_survival_share"}) {
+    const bool has_remote_pages = shard.value("remote_pages", 0U) > 0;
+    total[key] = std::min(total.value(key, 1.0), shard.value(key, has_remote_pages ? 0.0 : 1.0));
+  }
   for (const char* key : {"live_bytes", "compression_saved_bytes"})
     total[key] = total.value(key, uint64_t{0}) + shard.value(key, uint64_t{0});
   total["compression_ratio"] = CacheUsage{.live_bytes = total["live_bytes"],
