@@ -15,7 +15,7 @@ memtide_add_library(admin
     usage/history.cpp
     usage/usage_history.cpp
     usage/usage_recorder.cpp
-  DEPENDS memtide_config memtide_http memtide_cluster_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
+  DEPENDS memtide_config memtide_handover memtide_http memtide_cluster_tracker nlohmann_json::nlohmann_json OpenSSL::Crypto
           prometheus-cpp::core)
 target_compile_definitions(memtide_admin PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")
 

@@ -1,8 +1,12 @@
 #include "admin/admin_server.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
 
 #include "admin/control/authorization.h"
 #include "admin/control/commands.h"
@@ -13,6 +17,8 @@
 #include "admin/usage/history.h"
 #include "base/arithmetic.h"
 #include "base/log.h"
+#include "base/system/thread_pause.h"
+#include "base/system/unique_descriptor.h"
 #include "base/text.h"
 #include "base/units.h"
 #include "http/server.h"
@@ -24,6 +30,10 @@ namespace {
 // The share of the memory budget for responses that clients have not read.
 constexpr uint64_t kMinUnsentBytes = 4 * kMiB;
 constexpr uint64_t kPoolBytesPerUnsentByte = 200;
+constexpr std::string_view kUpgradePath = "/v1/upgrade";
+// An upgrade closes the admin connections, so those that have just been accepted get this time to be
+// answered.
+constexpr Duration kAcceptedRequestTime = std::chrono::milliseconds(20);
 
 HttpResponse make_json_response(std::string body) {
   return {.headers = {{"content-type", "application/json"},
@@ -66,7 +76,7 @@ class AdminRouter final : public AdminServer {
     if (server_) server_->stop();
   }
 
-  Result<> start_listening() {
+  Result<> start_listening(ListeningSockets sockets) {
     const auto record_history = [this] {
       usage_.record_intervals(
           history_.record_snapshot(backend_.get_snapshot(),
@@ -74,6 +84,7 @@ class AdminRouter final : public AdminServer {
           get_unix_time());
     };
     return HttpServer::start({.listen = get_node().admin_listen,
+                              .sockets = std::move(sockets),
                               .handle_request = std::bind_front(&AdminRouter::handle_request, this),
                               .handle_tick = record_history,
                               .get_max_unsent_bytes =
@@ -82,6 +93,31 @@ class AdminRouter final : public AdminServer {
                                                               kPoolBytesPerUnsentByte);
                                   }})
         .map([this](std::unique_ptr<HttpServer> server) { server_ = std::move(server); });
+  }
+
+  std::shared_ptr<void> pause_requests() override {
+    auto pause = std::make_shared<ThreadPause>();
+    boost::asio::post(command_thread_, pause->make_task());
+    pause->wait_for_tasks();
+    server_->set_accepting(false);
+    std::this_thread::sleep_for(kAcceptedRequestTime);
+    return {nullptr, [this, pause](void*) { server_->set_accepting(true); }};
+  }
+
+  const ListeningSockets& get_sockets() const override { return server_->get_sockets(); }
+
+  void finish_upgrade(const Envelope& envelope, Duration pause) override {
+    const UpgradeCommand& command = envelope.command;
+    const UniqueDescriptor connection(command.descriptor);
+    nlohmann::json result{{"node", get_node().name},
+                          {"previous_version", envelope.release},
+                          {"version", MEMTIDE_VERSION},
+                          {"pause_seconds", to_seconds(pause)},
+                          {"connection_count", envelope.count_connections()}};
+    if (!command.warning.empty()) result["warning"] = command.warning;
+    const HttpResponse response = make_json_response(serialize_json(result));
+    log_command(kUpgradePath, command.caller, command.arguments, response);
+    send_final_response(connection.get(), response);
   }
 
  private:
@@ -94,7 +130,8 @@ class AdminRouter final : public AdminServer {
       respond(make_text_response(kHttpBadRequest, target.error()));
     } else if (const Result<> addressed = check_addressee(request, caller); !addressed) {
       respond(make_text_response(kHttpMisdirectedRequest, addressed.error()));
-    } else if (const char* method = is_command_path(target->path) ? "POST" : "GET";
+    } else if (const char* method =
+                   is_command_path(target->path) || target->path == kUpgradePath ? "POST" : "GET";
                request.method != method) {
       HttpResponse response =
           make_text_response(kHttpMethodNotAllowed, fmt::format("expected the method {}", method));
@@ -141,12 +178,28 @@ class AdminRouter final : public AdminServer {
                 format_ip_address(caller), authorized.error());
       return respond(make_text_response(kHttpForbidden, authorized.error()));
     }
+    if (path == kUpgradePath) return start_upgrade(request, caller, respond);
     boost::asio::post(is_reload_path(path) ? reload_thread_ : command_thread_,
                       [this, path, caller, body = request.body, respond] {
                         HttpResponse response = run_command(path, body);
                         log_command(path, caller, body, response);
                         respond(std::move(response));
                       });
+  }
+
+  // On the thread of reloads, which must not overlap with it.
+  void start_upgrade(const HttpRequest& request, const IpAddress& caller, const HttpResponder& respond) {
+    const auto connection =
+        std::make_shared<UniqueDescriptor>(fcntl(request.descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+    boost::asio::post(reload_thread_, [this, connection, caller, body = request.body, respond] {
+      const std::string cause = *connection ? backend_.upgrade_program({connection->get(), caller, body})
+                                            : "the server has no free descriptor (see ulimit -n)";
+      HttpResponse response = make_text_response(
+          kHttpBadRequest,
+          fmt::format("the upgrade is refused, and release {} keeps serving: {}", MEMTIDE_VERSION, cause));
+      log_command(kUpgradePath, caller, body, response);
+      respond(std::move(response));
+    });
   }
 
   HttpResponse run_command(const std::string& path, const std::string& body) {
@@ -230,9 +283,10 @@ class AdminRouter final : public AdminServer {
 
 }  // namespace
 
-Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminBackend& backend, UsageRecorder& usage) {
+Result<std::unique_ptr<AdminServer>> AdminServer::start(AdminBackend& backend, UsageRecorder& usage,
+                                                        ListeningSockets sockets) {
   auto router = std::make_unique<AdminRouter>(backend, usage);
-  if (const Result<> started = router->start_listening(); !started)
+  if (const Result<> started = router->start_listening(std::move(sockets)); !started)
     return make_error("admin_listen: {}", started.error());
   return router;
 }

@@ -15,6 +15,7 @@
 #include "base/statistics/latency_histogram.h"
 #include "cluster/core/snapshots.h"
 #include "config/config.h"
+#include "migration/handover/envelope.h"
 
 namespace memtide {
 
@@ -98,6 +99,9 @@ class AdminBackend {
   // Applies the configuration file, or returns why the present configuration stays in force. Renaming a
   // tenant that has items requires `is_forced`.
   virtual Result<ReloadReport> reload_config(ReloadMode mode, bool is_forced) = 0;
+  // Hands the server to the program that is now at its path, which answers `command`. Returns only if that is
+  // refused, with the cause.
+  virtual std::string upgrade_program(const UpgradeCommand& command) = 0;
 };
 
 }  // namespace memtide

@@ -9,7 +9,9 @@
 #include "cli/inspection/fleet_view.h"
 #include "config/secrets.h"
 #include "config/value_parsers.h"
+#include "migration/handover/validator_process.h"
 #include "server/run_server.h"
+#include "server/upgrade/handover_check.h"
 
 namespace memtide {
 namespace {
@@ -99,8 +101,8 @@ class CommandLine {
 
   // A command that needs a key.
   CLI::App& add_signed_command(const std::string& name, const std::string& description,
-                               const std::function<int()>& action) {
-    CLI::App& command = add_client_command(name, description, seconds(10), action);
+                               const std::function<int()>& action, Duration default_timeout = seconds(10)) {
+    CLI::App& command = add_client_command(name, description, default_timeout, action);
     add_parsed_option(command, "--key-file,--cluster-key-file", "FILE", client_.key, load_cluster_key,
                       "The operator key, or else the cluster key, if the server has one")
         ->envname("MEMTIDE_KEY_FILE");
@@ -108,8 +110,8 @@ class CommandLine {
   }
 
   CLI::App& add_control_command(const std::string& name, const std::string& description,
-                                const std::function<int()>& action) {
-    CLI::App& command = add_signed_command(name, description, action);
+                                const std::function<int()>& action, Duration default_timeout = seconds(10)) {
+    CLI::App& command = add_signed_command(name, description, action, default_timeout);
     command.add_option("--node", client_.node, "Act on this server of the fleet")->type_name("NAME");
     return command;
   }
@@ -119,6 +121,9 @@ class CommandLine {
         .add_option("-c,--config", config_path_, "The server's configuration")
         ->type_name("FILE")
         ->required();
+    add_command(ValidatorProcess::kCommand, "", [this]() -> int { run_handover_check(config_path_); })
+        .group("")  // Hides it.
+        ->add_option("--config", config_path_);
     CLI::App& check = add_command("check-config", "Validate a configuration file",
                                   [this] { return run_check_config(config_path_, client_.prints_json); });
     check.add_option("FILE", config_path_, "A server's configuration")->required();
@@ -219,6 +224,11 @@ class CommandLine {
                             [this] { return run_reload(client_, is_dry_run_, is_reload_forced_); });
     reload.add_flag("--dry-run", is_dry_run_, "Only say what the reload would change and empty");
     reload.add_flag("--force", is_reload_forced_, "Also rename a tenant that has items, which empties it");
+    add_control_command(
+        "upgrade", "Hand a running server over to the program that is now at its path",
+        [this] { return run_upgrade(client_, is_fleet_wide_); }, seconds(60))
+        .add_flag("--fleet", is_fleet_wide_, "Upgrade each server in turn, and stop at the first failure")
+        ->excludes("--node");
     CLI::App& forget =
         add_signed_command("forget", "Remove a dead or stopped server from the fleet's records",
                            [this] { return run_forget(client_, forgotten_node_); });
@@ -243,6 +253,7 @@ class CommandLine {
   ReserveOptions reserve_;
   bool is_dry_run_ = false;
   bool is_reload_forced_ = false;
+  bool is_fleet_wide_ = false;
   std::string forgotten_node_;
 };
 

@@ -4,7 +4,14 @@
 #include <array>
 #include <cstdlib>
 
+#include "base/system/file.h"
+
 namespace memtide {
+
+Result<std::string> ConfigFiles::read_text(const std::filesystem::path& path, uint64_t max_bytes) {
+  if (const auto entry = texts.find(path); entry != texts.end()) return entry->second;
+  return read_file(path, max_bytes).map([&](std::string text) { return texts[path] = std::move(text); });
+}
 
 uint32_t Config::to_pages(uint64_t bytes) const {
   return static_cast<uint32_t>(std::min<uint64_t>(bytes / node.page_bytes, UINT32_MAX));

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -112,12 +113,23 @@ struct TenantConfig {
   bool operator==(const TenantConfig&) const = default;
 };
 
+// The texts of the files from which a Config was read.
+struct ConfigFiles {
+  // Returns the text that is here, or else reads the file and adds it. Fails as ::read_file does.
+  Result<std::string> read_text(const std::filesystem::path& path, uint64_t max_bytes);
+  // Different texts can have the same settings.
+  bool operator==(const ConfigFiles& /*other*/) const { return true; }
+
+  std::map<std::string, std::string> texts;  // By path.
+};
+
 struct Config {
   NodeConfig node;
   TradingConfig trading;
   std::vector<TenantConfig> tenants;
   // For the metadata of borrowed memory, beyond the tenants' allowances. No key: fit_to_memory lowers it.
   uint64_t max_metadata_bytes = INT64_MAX / 2;
+  ConfigFiles files;
 
   // Rounds down, and saturates.
   uint32_t to_pages(uint64_t bytes) const;
@@ -127,8 +139,9 @@ struct Config {
   bool operator==(const Config&) const = default;
 };
 
-// Reads and validates a TOML file. An error has the form "FILE:LINE: cause".
-Result<Config> load_config(const std::filesystem::path& path);
+// Reads and validates a TOML file. An error has the form "FILE:LINE: cause". The texts in `files` replace
+// those on the disk.
+Result<Config> load_config(const std::filesystem::path& path, ConfigFiles files = {});
 
 // Like load_config, but reads and validates only [node]. The result has no tenants.
 Result<Config> load_node_config(const std::filesystem::path& path);

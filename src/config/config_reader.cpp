@@ -73,8 +73,8 @@ bool do_hosts_overlap(const std::string& left, const std::string& right) {
 
 class ConfigReader {
  public:
-  ConfigReader(std::string_view text, const std::filesystem::path& path)
-      : file_(text, path.string()), directory_(path.parent_path()) {}
+  ConfigReader(std::string_view text, const std::filesystem::path& path, ConfigFiles files = {})
+      : file_(text, path.string()), directory_(path.parent_path()), config_{.files = std::move(files)} {}
 
   Result<Config> read_config(bool is_node_only = false) {
     TableReader root(file_, file_.get_root(), "the top level", {"node", "trading", "tenant"});
@@ -133,7 +133,7 @@ class ConfigReader {
     read_cluster_key(reader, "secondary_cluster_key_file", node.secondary_cluster_key_file);
     reader.read_value("operator_key_file", node.operator_key, [&](const std::string& text) {
       node.operator_key_file = directory_ / text;
-      return load_cluster_key(node.operator_key_file);
+      return read_cluster_key_file(node.operator_key_file, config_.files);
     });
     if (std::ranges::count(node.cluster_keys, node.operator_key) > 0)
       reader.report_error("operator_key_file",
@@ -201,7 +201,7 @@ class ConfigReader {
     reader.read_value("weight", tenant.weight, restrict_range(parse_number<double>, "0.000001", "1000000"));
     reader.read_value("max_connections", tenant.max_connections,
                       restrict_range(parse_number<uint32_t>, "1", "1000000"));
-    tenant.tls = read_tls_config(reader, directory_);
+    tenant.tls = read_tls_config(reader, directory_, config_.files);
     if (tenant.tls) tenant.max_buffered_bytes = kTlsBufferedBytes;
     reader.read_value("max_buffered", tenant.max_buffered_bytes, restrict_range(parse_size, "4MiB", "1TiB"));
     reader.read_value("miss_wait", tenant.miss_wait, restrict_range(parse_duration, "0", "10s"));
@@ -237,7 +237,7 @@ class ConfigReader {
       reader.report_error("allow", "allow is empty: list at least one network");
     reader.read_value("password_file", tenant.credentials, [&](const std::string& text) {
       tenant.password_file = directory_ / text;
-      return load_credentials(tenant.password_file);
+      return read_password_file(tenant.password_file, config_.files);
     });
     reader.read_boolean("allow_flush", tenant.allows_flush);
     // A misspelled name would leave its user free to write.
@@ -311,7 +311,7 @@ class ConfigReader {
 
   void read_cluster_key(TableReader& reader, std::string_view key, std::filesystem::path& path) {
     reader.read_value(key, path, [&](const std::string& text) {
-      return load_cluster_key(directory_ / text).map([&](std::string secret) {
+      return read_cluster_key_file(directory_ / text, config_.files).map([&](std::string secret) {
         config_.node.cluster_keys.push_back(std::move(secret));
         return directory_ / text;
       });
@@ -352,9 +352,9 @@ Result<Config> load_node_config(const std::filesystem::path& path) {
   });
 }
 
-Result<Config> load_config(const std::filesystem::path& path) {
-  return read_file(path, kMaxConfigBytes).and_then([&](const std::string& text) {
-    return parse_config(text, path);
+Result<Config> load_config(const std::filesystem::path& path, ConfigFiles files) {
+  return files.read_text(path, kMaxConfigBytes).and_then([&](const std::string& text) {
+    return ConfigReader(text, path, std::move(files)).read_config();
   });
 }
 

@@ -5,16 +5,14 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
-#include "base/system/file.h"
-
 namespace memtide {
 namespace {
 
 constexpr uint64_t kMaxSecretFileBytes = 64 * kKiB;
 constexpr size_t kMinClusterKeyBytes = 16;
 
-Result<std::string> read_secret_file(const std::filesystem::path& path) {
-  return read_file(path, kMaxSecretFileBytes).map([](const std::string& text) {
+Result<std::string> read_secret_file(const std::filesystem::path& path, ConfigFiles& files) {
+  return files.read_text(path, kMaxSecretFileBytes).map([](const std::string& text) {
     return std::string(absl::StripPrefix(text, "\ufeff"));
   });
 }
@@ -22,7 +20,12 @@ Result<std::string> read_secret_file(const std::filesystem::path& path) {
 }  // namespace
 
 Result<std::string> load_cluster_key(const std::filesystem::path& path) {
-  Result<std::string> key = read_secret_file(path);
+  ConfigFiles files;
+  return read_cluster_key_file(path, files);
+}
+
+Result<std::string> read_cluster_key_file(const std::filesystem::path& path, ConfigFiles& files) {
+  Result<std::string> key = read_secret_file(path, files);
   if (!key) return key;
   absl::StripAsciiWhitespace(&*key);
   if (key->size() < kMinClusterKeyBytes) {
@@ -34,8 +37,14 @@ Result<std::string> load_cluster_key(const std::filesystem::path& path) {
 }
 
 Result<std::vector<Credential>> load_credentials(const std::filesystem::path& path) {
-  return read_secret_file(path).and_then(
-      [&](const std::string& text) { return parse_credentials(text, path); });
+  ConfigFiles files;
+  return read_password_file(path, files);
+}
+
+Result<std::vector<Credential>> read_password_file(const std::filesystem::path& path, ConfigFiles& files) {
+  return read_secret_file(path, files).and_then([&](const std::string& text) {
+    return parse_credentials(text, path);
+  });
 }
 
 Result<std::vector<Credential>> parse_credentials(const std::string& text,

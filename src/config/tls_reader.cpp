@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ctime>
 
-#include "base/system/file.h"
 #include "crypto/tls_server_context.h"
 
 namespace memtide {
@@ -15,7 +14,8 @@ constexpr uint64_t kMaxAuthorityFileBytes = kMiB;
 
 }  // namespace
 
-std::optional<TlsConfig> read_tls_config(TableReader& reader, const std::filesystem::path& directory) {
+std::optional<TlsConfig> read_tls_config(TableReader& reader, const std::filesystem::path& directory,
+                                         ConfigFiles& files) {
   if (!reader.has_key("tls_certificate_file") && !reader.has_key("tls_key_file") &&
       !reader.has_key("tls_client_ca_file"))
     return std::nullopt;
@@ -25,7 +25,7 @@ std::optional<TlsConfig> read_tls_config(TableReader& reader, const std::filesys
                             std::string& contents, const auto& check) {
     reader.read_value(key, contents, [&](const std::string& text) {
       path = directory / text;
-      return read_file(path, max_bytes).and_then([&](std::string pem) -> Result<std::string> {
+      return files.read_text(path, max_bytes).and_then([&](std::string pem) -> Result<std::string> {
         if (const Result<> checked = check(pem); !checked)
           return make_error("{}: {}", path.string(), checked.error());
         return pem;

@@ -10,6 +10,7 @@
 namespace memtide {
 
 // Returns nothing without such a key. Relative paths start from `directory`.
-std::optional<TlsConfig> read_tls_config(TableReader& reader, const std::filesystem::path& directory);
+std::optional<TlsConfig> read_tls_config(TableReader& reader, const std::filesystem::path& directory,
+                                         ConfigFiles& files);
 
 }  // namespace memtide

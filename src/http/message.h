@@ -16,6 +16,7 @@ struct HttpRequest {
   std::string target;
   HttpHeaders headers;
   std::string body;
+  int descriptor = -1;  // Of a server's connection. Valid until its handler returns.
 
   // Empty if the header is absent.
   std::string_view get_header(std::string_view name) const {

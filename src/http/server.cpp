@@ -14,9 +14,9 @@
 #include <deque>
 #include <list>
 #include <optional>
+#include <sstream>
 #include <thread>
 
-#include "base/system/listening_socket.h"
 #include "base/types.h"
 
 namespace memtide {
@@ -33,6 +33,16 @@ constexpr uint64_t kMaxBodyBytes = 16 * kKiB;
 constexpr size_t kMaxBufferBytes = kMaxHeaderBytes + kMaxBodyBytes;
 constexpr size_t kLargeResponseBytes = 64 * kKiB;
 constexpr auto kIdleTimeout = std::chrono::seconds(30);
+
+beast::http::response<beast::http::string_body> make_response_header(const HttpResponse& response,
+                                                                     bool keeps_alive) {
+  beast::http::response<beast::http::string_body> message;
+  message.result(response.status);
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  message.keep_alive(keeps_alive);
+  message.content_length(response.body.size());
+  return message;
+}
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
@@ -79,7 +89,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_head_request_ = message.method() == beast::http::verb::head;
     HttpRequest request{.method = is_head_request_ ? "GET" : std::string(message.method_string()),
                         .target = std::string(message.target()),
-                        .body = std::move(message.body())};
+                        .body = std::move(message.body()),
+                        .descriptor = stream_.socket().native_handle()};
     for (const auto& field : message) {
       request.headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())), field.value());
     }
@@ -101,10 +112,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
           kHttpServiceUnavailable,
           fmt::format("other clients have not yet read {} bytes of responses; try again", unsent_bytes_)));
     }
-    response_.result(response.status);
-    for (const auto& [name, value] : response.headers) response_.set(name, value);
-    response_.keep_alive(keep_alive_);
-    response_.content_length(response.body.size());
+    response_ = make_response_header(response, keep_alive_);
     if (!is_head_request_) response_.body() = std::move(response.body);
     unsent_bytes_ += response_.body().size();
     stream_.expires_after(kIdleTimeout);
@@ -130,9 +138,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class BeastServer final : public HttpServer {
  public:
-  BeastServer(HttpServerOptions options, const ListeningSockets& sockets) : options_(std::move(options)) {
-    for (const auto& socket : sockets)
-      acceptors_.emplace_back(context_, socket, std::bind_front(&BeastServer::add_connection, this));
+  explicit BeastServer(HttpServerOptions options) : options_(std::move(options)) {
+    add_acceptors();
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "admin");
       run_tick();
@@ -146,7 +153,21 @@ class BeastServer final : public HttpServer {
     if (thread_.joinable()) thread_.join();
   }
 
+  void set_accepting(bool is_accepting) override {
+    asio::post(context_, [this, is_accepting] {
+      acceptors_.clear();
+      if (is_accepting) add_acceptors();
+    });
+  }
+
+  const ListeningSockets& get_sockets() const override { return options_.sockets; }
+
  private:
+  void add_acceptors() {
+    for (const auto& socket : options_.sockets)
+      acceptors_.emplace_back(context_, socket, std::bind_front(&BeastServer::add_connection, this));
+  }
+
   void run_tick() {
     options_.handle_tick();
     tick_timer_.expires_after(options_.tick_interval);
@@ -182,9 +203,18 @@ class BeastServer final : public HttpServer {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(HttpServerOptions options) {
-  const Result<ListeningSockets> sockets = open_listening_sockets(options.listen);
-  if (!sockets) return make_error("cannot listen on {}: {}", to_string(options.listen), sockets.error());
-  return std::make_unique<BeastServer>(std::move(options), *sockets);
+  if (options.sockets.empty()) {
+    Result<ListeningSockets> sockets = open_listening_sockets(options.listen);
+    if (!sockets) return make_error("cannot listen on {}: {}", to_string(options.listen), sockets.error());
+    options.sockets = std::move(*sockets);
+  }
+  return std::make_unique<BeastServer>(std::move(options));
+}
+
+void send_final_response(int descriptor, const HttpResponse& response) {
+  std::ostringstream stream;
+  stream << make_response_header(response, /*keeps_alive=*/false).base() << response.body;
+  send(descriptor, stream.view().data(), stream.view().size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 HttpResponse make_text_response(unsigned status, std::string_view text) {

@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "base/system/address.h"
+#include "base/system/listening_socket.h"
 #include "http/message.h"
 
 namespace memtide {
@@ -17,6 +18,7 @@ using HttpResponder = std::function<void(HttpResponse)>;
 // All callbacks run on the server's thread.
 struct HttpServerOptions {
   HostPort listen;
+  ListeningSockets sockets;  // If any, they listen already, and `listen` is ignored.
   // A HEAD request arrives as GET.
   std::function<void(const HttpRequest&, const IpAddress& caller, HttpResponder)> handle_request;
   // Runs at the start, and then every tick_interval.
@@ -34,7 +36,13 @@ class HttpServer {
   virtual ~HttpServer() = default;
   // Joins the thread, after which no callback runs. The destructor implies it.
   virtual void stop() = 0;
+  // While false, new connections wait in the kernel's queue. Thread-safe, and takes effect soon afterwards.
+  virtual void set_accepting(bool is_accepting) = 0;
+  virtual const ListeningSockets& get_sockets() const = 0;
 };
+
+// Sends a short last response on a connection that no HttpServer has. Never blocks, and ignores a failure.
+void send_final_response(int descriptor, const HttpResponse& response);
 
 HttpResponse make_text_response(unsigned status, std::string_view text);
 

@@ -12,4 +12,8 @@ memtide_add_library(server
     state_store.cpp
     tenant_set.cpp
     tenant_sockets.cpp
+    upgrade/handover_check.cpp
+    upgrade/suspension.cpp
+    upgrade/upgrader.cpp
   DEPENDS memtide_admin memtide_frontend memtide_server_control memtide_transport)
+target_compile_definitions(memtide_server PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")

@@ -16,19 +16,19 @@ namespace {
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(20);
 
-uint32_t get_max_page_count(const Config& config) {
-  return config.to_pages(get_max_pool_bytes(config, read_memory_limits()));
+PageArena open_arena(const Config& config, const Envelope* envelope) {
+  const uint32_t page_bytes = config.node.page_bytes;
+  if (envelope != nullptr)
+    return {page_bytes, envelope->max_page_count, {.descriptor = envelope->arena_descriptor}};
+  const uint32_t page_count = config.to_pages(get_max_pool_bytes(config, read_memory_limits()));
+  return {page_bytes, page_count, ArenaFile::create_shared(uint64_t{page_count} * page_bytes)};
 }
 
-PageArena create_arena(const Config& config) {
-  const uint32_t page_count = get_max_page_count(config);
-  return {config.node.page_bytes, page_count,
-          ArenaFile::create_shared(uint64_t{page_count} * config.node.page_bytes)};
-}
+}  // namespace
 
-TrackerOptions make_tracker_options(const Config& config, Incarnation incarnation) {
+TrackerOptions make_tracker_options(const Config& config, Incarnation incarnation, uint32_t max_page_count) {
   return {.node = make_node_identity(config.node, incarnation),
-          .max_page_count = get_max_page_count(config),
+          .max_page_count = max_page_count,
           .random_seed = generate_secret(),
           .lease_term = config.trading.lease_term,
           .worker_count = config.node.worker_threads,
@@ -36,15 +36,13 @@ TrackerOptions make_tracker_options(const Config& config, Incarnation incarnatio
           .max_borrower_connections = raise_descriptor_limit() / 3};
 }
 
-}  // namespace
-
-ControlLoop::ControlLoop(std::shared_ptr<const Config> config)
+ControlLoop::ControlLoop(std::shared_ptr<const Config> config, const Envelope* envelope)
     : config_(std::move(config)),
-      incarnation_(generate_secret()),
+      incarnation_(envelope != nullptr ? envelope->incarnation : generate_secret()),
       start_time_(Clock::now()),
-      arena_(create_arena(*config_)),
-      tracker_(make_tracker_options(*config_, incarnation_), make_market_policy(generate_secret()),
-               start_time_),
+      arena_(open_arena(*config_, envelope)),
+      tracker_(make_tracker_options(*config_, incarnation_, arena_.get_max_page_count()),
+               make_market_policy(generate_secret()), start_time_),
       control_plane_(tracker_, *this, start_time_),
       maintenance_(get_background_thread_count(*config_)),
       timer_(loop_.get_context()),
@@ -54,20 +52,36 @@ Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<co
                                                         const SavedState& state) {
   Result<TenantSockets> sockets = open_tenant_sockets(*config, {}, ReloadMode::kApply);
   if (!sockets) return tl::unexpected(sockets.error());
-  std::unique_ptr<ControlLoop> control(new ControlLoop(config));
+  std::unique_ptr<ControlLoop> control(new ControlLoop(config, nullptr));
   control->sockets_ = std::move(*sockets);
-  Result<> opened;
-  control->run_and_wait([&] {
-    try {
-      opened = control->open_components(state);
-    } catch (const std::exception& error) {  // The system refused address space, a thread or a descriptor.
-      opened = make_error("cannot start the server: {}", error.what());
-    }
-    // No handler may run on components that are only partly open.
-    if (!opened) control->loop_.get_context().stop();
+  return control->start_serving(nullptr, [&] { return control->start_empty_tenants(state); }).map([&] {
+    return std::move(control);
   });
-  if (!opened) return tl::unexpected(opened.error());
-  return control;
+}
+
+Result<std::unique_ptr<ControlLoop>> ControlLoop::resume(const std::shared_ptr<const Config>& config,
+                                                         const Handover& handover) {
+  std::unique_ptr<ControlLoop> control(new ControlLoop(config, &handover.envelope));
+  for (const auto& [tenant, endpoint] : handover.envelope.endpoints)
+    control->sockets_[tenant] = adopt_listeners(endpoint.listeners);
+  return control->start_serving(&handover.envelope, [&] { return control->restore_tenants(handover); })
+      .map([&] { return std::move(control); });
+}
+
+Result<> ControlLoop::start_serving(const Envelope* envelope,
+                                    const std::function<Result<>()>& start_tenants) {
+  Result<> started;
+  run_and_wait([&] {
+    try {
+      started = open_components(envelope).and_then(start_tenants).map([&] { finish_step(); });
+    } catch (const std::exception& error) {  // The system refused address space, a thread or a descriptor.
+      started = make_error("cannot start the server: {}", error.what());
+    }
+    is_serving_ = started.has_value();
+    // No handler may run on components that are only partly open.
+    if (!is_serving_) loop_.get_context().stop();
+  });
+  return started;
 }
 
 ControlLoop::~ControlLoop() {
@@ -102,18 +116,34 @@ Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, R
   return result;
 }
 
+Result<std::unique_ptr<Suspension>> ControlLoop::suspend_server() {
+  return Suspension::start(
+      {*frontend_, *tenants_, maintenance_, *transport_, loop_.get_context(), posted_task_count_});
+}
+
+Result<std::vector<std::string>> ControlLoop::save_state(Envelope& envelope) {
+  envelope.incarnation = incarnation_;
+  envelope.max_page_count = arena_.get_max_page_count();
+  envelope.arena_descriptor = arena_.get_descriptor();
+  envelope.transport = transport_->save_state();
+  envelope.endpoints = tenants_->save_endpoints(sockets_);
+  return control_plane_.save_state();
+}
+
 void ControlLoop::run_and_wait(const std::function<void()>& step) {
   boost::asio::post(loop_.get_context(), boost::asio::use_future(step)).get();
 }
 
 void ControlLoop::post_task(std::function<void()> task) {
+  ++posted_task_count_;
   boost::asio::post(loop_.get_context(), [this, task = std::move(task)] {
     task();
     finish_step();
+    --posted_task_count_;
   });
 }
 
-Result<> ControlLoop::open_components(const SavedState& state) {
+Result<> ControlLoop::open_components(const Envelope* envelope) {
   const NodeConfig& node = config_->node;
   Result<std::unique_ptr<PeerTransport>> transport = PeerTransport::open(
       loop_.get_context(), arena_,
@@ -122,6 +152,7 @@ Result<> ControlLoop::open_components(const SavedState& state) {
        .cluster_keys = node.cluster_keys,
        .thread_count = get_background_thread_count(*config_),
        .pool_bytes = config_->get_pool_bytes(),
+       .saved = envelope != nullptr ? &envelope->transport : nullptr,
        .on_message =
            [this](Incarnation, std::string_view bytes) {
              finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));
@@ -139,9 +170,10 @@ Result<> ControlLoop::open_components(const SavedState& state) {
            }});
   if (!transport) return tl::unexpected(transport.error());
   transport_ = std::move(*transport);
-  frontend_ = std::make_unique<Frontend>(node, [this](boost::asio::io_context& worker_loop) {
-    return transport_->create_page_reader(worker_loop);
-  });
+  frontend_ = std::make_unique<Frontend>(
+      node,
+      [this](boost::asio::io_context& worker_loop) { return transport_->create_page_reader(worker_loop); },
+      envelope != nullptr ? envelope->count_connections() : 0);
   const int endpoint_count = static_cast<int>(sockets_.size());  // The listening sockets are open already.
   if (Result<> has_descriptors = frontend_->check_free_descriptors(endpoint_count); !has_descriptors)
     return has_descriptors;
@@ -149,12 +181,28 @@ Result<> ControlLoop::open_components(const SavedState& state) {
   tenants_ = std::make_unique<TenantSet>(TenantResources{arena_, transport_->get_page_transfer(), *frontend_,
                                                          maintenance_, node.worker_threads, start_time_,
                                                          metadata_budget_});
+  return {};
+}
+
+Result<> ControlLoop::start_empty_tenants(const SavedState& state) {
   return check_config(*config_).map([&] {
     apply_config(config_, sockets_);
-    if (restore_state(state, tracker_, node.cluster_keys, Clock::now())) deferred_state_ = state;
-    finish_step();
-    is_serving_ = true;
+    if (restore_state(state, tracker_, config_->node.cluster_keys, Clock::now())) deferred_state_ = state;
   });
+}
+
+// No request runs until every connection and listener is back, since any of them may have an abandoned write.
+Result<> ControlLoop::restore_tenants(const Handover& handover) {
+  maintenance_.set_paused(true);
+  return control_plane_.restore_state(handover.parts)
+      .and_then([&] { return check_config(*config_); })
+      .and_then([&] { return tenants_->restore_endpoints(*config_, handover.envelope.endpoints); })
+      .map([&] {
+        apply_config(config_, sockets_);
+        const std::unique_ptr<ThreadPause> pause = frontend_->pause_threads();
+        tenants_->visit_endpoints([](TenantEndpoint& endpoint) { endpoint.set_held(false); });
+        maintenance_.set_paused(false);
+      });
 }
 
 Result<> ControlLoop::check_config(const Config& config) {

@@ -13,14 +13,18 @@
 
 #include "cluster/tracker/tracker.h"
 #include "config/config.h"
+#include "migration/handover/handover_file.h"
 #include "server/arena_populator.h"
 #include "server/control/control_plane.h"
 #include "server/saved_state.h"
 #include "server/tenant_set.h"
+#include "server/upgrade/suspension.h"
 #include "transport/peer/event_loop.h"
 #include "transport/peer_transport.h"
 
 namespace memtide {
+
+TrackerOptions make_tracker_options(const Config& config, Incarnation incarnation, uint32_t max_page_count);
 
 class ControlLoop final : private ControlPlane::Host {
  public:
@@ -36,6 +40,9 @@ class ControlLoop final : private ControlPlane::Host {
   // Returns once every tenant is served.
   static Result<std::unique_ptr<ControlLoop>> start(const std::shared_ptr<const Config>& config,
                                                     const SavedState& state);
+  // Likewise, but continues where the previous program has stopped.
+  static Result<std::unique_ptr<ControlLoop>> resume(const std::shared_ptr<const Config>& config,
+                                                     const Handover& handover);
   // Returns all leases, waits up to 1 s for those messages to be sent, and stops every thread.
   ~ControlLoop();
   ControlLoop(const ControlLoop&) = delete;
@@ -43,6 +50,12 @@ class ControlLoop final : private ControlPlane::Host {
 
   // Applies all of `next`, which has passed check_reloadable, or changes nothing. Calls must not overlap.
   Result<> reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode);
+
+  // Must not overlap with a reload. See Suspension::start.
+  Result<std::unique_ptr<Suspension>> suspend_server();
+  // Requires a Suspension. Fills this object's fields of `envelope`, and returns Handover::parts.
+  Result<std::vector<std::string>> save_state(Envelope& envelope);
+  int get_arena_descriptor() const { return arena_.get_descriptor(); }
 
   // The size up to which the pool can grow.
   uint64_t get_reserved_pool_bytes() const {
@@ -67,11 +80,16 @@ class ControlLoop final : private ControlPlane::Host {
   }
 
  private:
-  explicit ControlLoop(std::shared_ptr<const Config> config);
+  // `envelope` is null at a first start.
+  ControlLoop(std::shared_ptr<const Config> config, const Envelope* envelope);
+  // Runs open_components and then `start_tenants`, before any handler.
+  Result<> start_serving(const Envelope* envelope, const std::function<Result<>()>& start_tenants);
   void run_and_wait(const std::function<void()>& step);
 
   // These run on the control thread.
-  Result<> open_components(const SavedState& state);
+  Result<> open_components(const Envelope* envelope);
+  Result<> start_empty_tenants(const SavedState& state);
+  Result<> restore_tenants(const Handover& handover);
   Result<> check_config(const Config& config);
   // Requires that `config` has passed check_config.
   void apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets);
@@ -109,6 +127,7 @@ class ControlLoop final : private ControlPlane::Host {
   const TimePoint start_time_;
   PageArena arena_;
   const std::shared_ptr<MetadataBudget> metadata_budget_ = std::make_shared<MetadataBudget>();
+  std::atomic<size_t> posted_task_count_{0};  // Of post_task, until they have run.
   EventLoop loop_{"control"};
   Tracker tracker_;
   ControlPlane control_plane_;

@@ -46,6 +46,13 @@ void MaintenancePool::cancel_job(Job& job) {
   slice_finished_.wait(lock, [&] { return job.thread_count_ == 0; });
 }
 
+void MaintenancePool::set_paused(bool is_paused) {
+  std::unique_lock lock(mutex_);
+  is_paused_ = is_paused;
+  if (!is_paused) return job_queued_.notify_all();
+  slice_finished_.wait(lock, [&] { return running_count_ == 0; });
+}
+
 // After a refusal the present threads do all the work.
 void MaintenancePool::try_add_thread() {
   if (is_stopping_ || threads_.size() == max_thread_count_) return;
@@ -70,7 +77,7 @@ void MaintenancePool::run_jobs() {
   Duration charged_cpu_time{};
   std::unique_lock lock(mutex_);
   while (true) {
-    while (!is_stopping_ && queue_.empty()) {
+    while (!is_stopping_ && (queue_.empty() || is_paused_)) {
       job_queued_.wait(lock);
       yielder.record_wakeup(Clock::now());
     }
@@ -100,6 +107,7 @@ void MaintenancePool::run_jobs() {
     if (has_more_work && !queue_.empty() && running_count_ == threads_.size()) try_add_thread();
     --running_count_;
     --job->thread_count_;
+    if (is_paused_) slice_finished_.notify_all();
     if (job->is_canceled_) {
       slice_finished_.notify_all();
     } else if (job->thread_count_ >= job->get_thread_demand_()) {

@@ -59,6 +59,8 @@ class MaintenancePool {
   void request_run(const std::shared_ptr<Job>& job);
   // Waits for the current slices. The job never runs again.
   void cancel_job(Job& job);
+  // With true, waits for the current slices. Requests then stay queued until the pool resumes.
+  void set_paused(bool is_paused);
 
  private:
   // These two require the mutex.
@@ -75,6 +77,7 @@ class MaintenancePool {
   std::deque<std::shared_ptr<Job>> queue_;
   std::vector<std::thread> threads_;
   size_t running_count_ = 0;
+  bool is_paused_ = false;
   bool is_stopping_ = false;
 };
 

@@ -12,6 +12,7 @@
 #include "base/system/signals.h"
 #include "base/units.h"
 #include "config/resource_limits.h"
+#include "migration/handover/program.h"
 #include "server/server.h"
 
 namespace memtide {
@@ -40,10 +41,10 @@ int report_failure(const std::string& error, int exit_code) {
   return exit_code;
 }
 
-Result<std::unique_ptr<Server>> start_server(const Config& config, const std::filesystem::path& config_path) {
+Result<std::unique_ptr<Server>> start_server(const std::function<Result<std::unique_ptr<Server>>()>& start) {
   try {
     start_background_logging();
-    return Server::start(config, config_path);
+    return start();
   } catch (const std::exception& error) {
     // The system refused address space, a thread or a file descriptor.
     return make_error("cannot start the server: {}", error.what());
@@ -62,15 +63,29 @@ void drain_before_exit(Server& server, const sigset_t& signals) {
   }
 }
 
-}  // namespace
+int serve_until_stopped(std::unique_ptr<Server> server, const sigset_t& signals,
+                        const std::vector<int>& foreign_descriptors) {
+  int signal_number = 0;
+  while (signal_number != SIGINT && signal_number != SIGTERM) {
+    signal_number = sigtimedwait(&signals, nullptr, &kSaveInterval);
+    reap_children();
+    if (signal_number == SIGHUP) std::ignore = server->reload_config(ReloadMode::kApply, /*is_forced=*/false);
+    if (signal_number == SIGURG) server->record_failed_reload();
+    if (signal_number == UpgradeQueue::kSignal) server->run_requested_upgrade(foreign_descriptors);
+    if (signal_number < 0) server->save_files(/*is_stopping=*/false);
+  }
+  log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
+  server->refuse_upgrades();
+  drain_before_exit(*server, signals);
+  server->save_files(/*is_stopping=*/true);
+  kill(getpid(), SIGTERM);  // Stays pending, and so ends the name lookups and file reads of reload commands.
+  server.reset();
+  flush_log();
+  return 0;
+}
 
-int run_server(const std::filesystem::path& config_path) {
-  const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM, SIGURG});
-  // The write fails instead.
-  for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
-  raise_descriptor_limit();
-  if (read_memory_limits().address_space_bytes != UINT64_MAX) conserve_address_space();
-
+int run_new_server(const std::filesystem::path& config_path, const sigset_t& signals) {
+  const std::vector<int> foreign_descriptors = list_inheritable_descriptors();
   Result<Config> config;
   try {
     config = load_config_until_stopped(config_path);
@@ -80,27 +95,48 @@ int run_server(const std::filesystem::path& config_path) {
   if (!config)
     return report_failure(config.error(), is_stop_signal_pending() ? kExitFailure : kExitInvalidConfig);
   set_log_level(config->node.log_level);
-  Result<std::unique_ptr<Server>> server = start_server(*config, config_path);
+  Result<std::unique_ptr<Server>> server = start_server([&] { return Server::start(*config, config_path); });
   if (!server) return report_failure(server.error(), kExitFailure);
   log_event(LogLevel::kInfo, "server_started", "node={:?} peer={} admin={} tenants={} pool={:?}",
             config->node.name, to_string(config->node.peer_listen), to_string(config->node.admin_listen),
             config->tenants.size(), format_size(config->get_pool_bytes()));
+  return serve_until_stopped(std::move(*server), signals, foreign_descriptors);
+}
 
-  int signal_number = 0;
-  while (signal_number != SIGINT && signal_number != SIGTERM) {
-    signal_number = sigtimedwait(&signals, nullptr, &kSaveInterval);
-    if (signal_number == SIGHUP)
-      std::ignore = (*server)->reload_config(ReloadMode::kApply, /*is_forced=*/false);
-    if (signal_number == SIGURG) (*server)->record_failed_reload();
-    if (signal_number < 0) (*server)->save_files(/*is_stopping=*/false);
-  }
-  log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
-  drain_before_exit(**server, signals);
-  (*server)->save_files(/*is_stopping=*/true);
-  kill(getpid(), SIGTERM);  // Stays pending, and so ends the name lookups and file reads of reload commands.
-  server->reset();
+// The previous program is gone, and the state is closed before it is used, so a failure can only start empty.
+int run_upgraded_server(UniqueDescriptor file, const std::filesystem::path& config_path,
+                        const sigset_t& signals) {
+  std::vector<int> foreign_descriptors;
+  Result<std::unique_ptr<Server>> server =
+      read_handover(std::move(file))
+          .and_then([&](const Handover& handover) -> Result<std::unique_ptr<Server>> {
+            const Envelope& envelope = handover.envelope;
+            if (envelope.process_id != getpid())
+              return make_error("the state is that of process {}", envelope.process_id);
+            foreign_descriptors = envelope.foreign_descriptors;
+            close_other_descriptors(envelope.list_descriptors(), foreign_descriptors);
+            set_unix_clock_offset(envelope.unix_clock_offset);
+            return start_server([&] { return Server::resume(handover, config_path); });
+          });
+  if (server) return serve_until_stopped(std::move(*server), signals, foreign_descriptors);
+  const bool is_stopping = is_stop_signal_pending();
+  log_event(LogLevel::kError, "upgrade_failed", "error={:?} action={:?}", server.error(),
+            is_stopping ? "the server stops" : "the server starts empty");
   flush_log();
-  return 0;
+  return is_stopping ? 0 : report_failure(execute_without_handover(foreign_descriptors), kExitFailure);
+}
+
+}  // namespace
+
+int run_server(const std::filesystem::path& config_path) {
+  const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM, SIGURG, UpgradeQueue::kSignal});
+  // The write fails instead.
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
+  raise_descriptor_limit();
+  if (read_memory_limits().address_space_bytes != UINT64_MAX) conserve_address_space();
+  std::optional<UniqueDescriptor> file = take_handover_file();
+  return file ? run_upgraded_server(std::move(*file), config_path, signals)
+              : run_new_server(config_path, signals);
 }
 
 }  // namespace memtide

@@ -5,7 +5,8 @@
 
 namespace memtide {
 
-// Runs one server until SIGTERM or SIGINT, and reloads `config_path` on SIGHUP. Logs to standard error.
+// Runs one server until SIGTERM or SIGINT, and reloads `config_path` on SIGHUP. An upgrade replaces the
+// program, which then continues here. Logs to standard error.
 // Returns the exit code: 0 after a shutdown, 2 for an invalid configuration, 1 for any other failure to
 // start. Call it on the main thread, before any other thread exists.
 int run_server(const std::filesystem::path& config_path);

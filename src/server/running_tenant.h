@@ -45,6 +45,8 @@ class RunningTenant {
   void release_addresses(const ListeningSockets& next);
   // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
   void set_sockets(const ListeningSockets& sockets);
+  // Requires an open endpoint.
+  TenantEndpoint& get_endpoint() const { return *endpoint_; }
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const { return endpoint_ ? endpoint_->get_latency() : LatencyByTier(); }
   Duration get_maintenance_cpu_time() const { return job_->get_cpu_time(); }

@@ -7,8 +7,11 @@
 #include "base/system/cpu_time.h"
 #include "base/system/stoppable_call.h"
 #include "config/resource_limits.h"
+#include "migration/handover/program.h"
 #include "server/control_loop.h"
 #include "server/state_store.h"
+#include "server/upgrade/handover_config.h"
+#include "server/upgrade/upgrader.h"
 
 namespace memtide {
 namespace {
@@ -100,7 +103,10 @@ Server::Server(std::shared_ptr<const Config> config, std::filesystem::path confi
       config_(std::move(config)),
       control_(std::move(control)) {}
 
-Server::~Server() { admin_.reset(); }
+Server::~Server() {
+  upgrades_.close();
+  admin_.reset();
+}
 
 Result<std::unique_ptr<Server>> Server::start(const Config& config,
                                               const std::filesystem::path& config_path) {
@@ -119,10 +125,56 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   if (!control) return tl::unexpected(control.error());
   std::unique_ptr<Server> server(
       new Server(shared_config, config_path, std::move(store), std::move(*control)));
-  Result<std::unique_ptr<AdminServer>> admin = AdminServer::start(*server, server->store_->get_usage());
-  if (!admin) return tl::unexpected(admin.error());
-  server->admin_ = std::move(*admin);
-  return server;
+  return server->start_admin({}).map([&] { return std::move(server); });
+}
+
+// Clients wait for the control loop, so the usage file is read afterwards.
+Result<std::unique_ptr<Server>> Server::resume(const Handover& handover,
+                                               const std::filesystem::path& config_path) {
+  const Envelope& envelope = handover.envelope;
+  Result<Config> restored = restore_config(envelope, config_path);
+  if (!restored) return tl::unexpected(restored.error());
+  const auto config = std::make_shared<const Config>(std::move(*restored));
+  set_log_level(config->node.log_level);
+  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::resume(config, handover);
+  if (!control) return tl::unexpected(control.error());
+  const Duration pause = Clock::now() - envelope.pause_time;
+  auto store = call_until_stopped(
+      [config, config_path] { return std::make_unique<StateStore>(*config, config_path); });
+  if (!store) return make_error("the server is stopping, and its usage file is not read yet");
+  std::unique_ptr<Server> server(new Server(config, config_path, std::move(*store), std::move(*control)));
+  server->last_reload_failed_ = envelope.last_reload_failed;
+  return server->start_admin(adopt_listeners(envelope.admin_listeners)).map([&] {
+    log_event(LogLevel::kInfo, "server_upgraded", "previous_release={:?} pause_seconds={:.3f} connections={}",
+              envelope.release, to_seconds(pause), envelope.count_connections());
+    server->admin_->finish_upgrade(envelope, pause);
+    return std::move(server);
+  });
+}
+
+Result<> Server::start_admin(ListeningSockets sockets) {
+  return AdminServer::start(*this, store_->get_usage(), std::move(sockets))
+      .map([&](std::unique_ptr<AdminServer> admin) { admin_ = std::move(admin); });
+}
+
+void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) {
+  upgrades_.run_command([&](const UpgradeCommand& command) {
+    const std::scoped_lock lock(reload_mutex_);
+    const std::shared_ptr<const Config> config = get_config();
+    log_event(LogLevel::kInfo, "upgrade_started", "program={:?}", get_program_path().string());
+    Envelope envelope{.last_reload_failed = last_reload_failed_,
+                      .command = command,
+                      .foreign_descriptors = foreign_descriptors};
+    if (const Result<Config> next = load_fitted_config();
+        !next || !describe_changes(*config, *next).empty()) {
+      envelope.command.warning =
+          fmt::format("{} differs from the configuration in force, which stays until `memtide reload`",
+                      std::filesystem::absolute(config_path_).string());
+    }
+    save_files(/*is_stopping=*/true);
+    std::ignore = store_->wait_for_state_save();
+    return upgrade_server({*config, config_path_, *control_, *admin_}, std::move(envelope));
+  });
 }
 
 Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {

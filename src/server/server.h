@@ -11,6 +11,8 @@
 #include "admin/admin_server.h"
 #include "admin/backend.h"
 #include "config/config.h"
+#include "migration/handover/handover_file.h"
+#include "server/upgrade/upgrade_queue.h"
 
 namespace memtide {
 
@@ -26,6 +28,9 @@ class Server final : public AdminBackend {
   // Returns once all ports are served.
   static Result<std::unique_ptr<Server>> start(const Config& config,
                                                const std::filesystem::path& config_path);
+  // Likewise, but continues where the previous program has stopped.
+  static Result<std::unique_ptr<Server>> resume(const Handover& handover,
+                                                const std::filesystem::path& config_path);
   ~Server() override;
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
@@ -40,6 +45,11 @@ class Server final : public AdminBackend {
   // For a reload command that has failed, perhaps without reaching this server. Records a rejected reload
   // unless the file is in force. Changes no setting.
   void record_failed_reload();
+  // Call it on the main thread after UpgradeQueue::kSignal. Returns only if there is no command, or it is
+  // refused. The next program keeps `foreign_descriptors` open.
+  void run_requested_upgrade(const std::vector<int>& foreign_descriptors);
+  // Call it once run_requested_upgrade will not be called again.
+  void refuse_upgrades() { upgrades_.close(); }
 
   std::shared_ptr<const Config> get_config() override;
   ServerSnapshot get_snapshot() override;
@@ -54,10 +64,14 @@ class Server final : public AdminBackend {
   Result<> forget_server(const std::string& name) override;
   Result<> save_state() override;
   Result<ReloadReport> reload_config(ReloadMode mode, bool is_forced) override;
+  std::string upgrade_program(const UpgradeCommand& command) override {
+    return upgrades_.submit_command(command);
+  }
 
  private:
   Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,
          std::unique_ptr<StateStore> store, std::unique_ptr<ControlLoop> control);
+  Result<> start_admin(ListeningSockets sockets);
   Result<ReloadReport> load_and_apply_config(ReloadMode mode, bool is_forced);
   Result<Config> load_fitted_config() const;
   Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
@@ -76,6 +90,7 @@ class Server final : public AdminBackend {
   std::mutex config_mutex_;
   std::shared_ptr<const Config> config_;
   std::atomic<bool> last_reload_failed_{false};
+  UpgradeQueue upgrades_;
   std::unique_ptr<ControlLoop> control_;
   std::unique_ptr<AdminServer> admin_;  // Calls into `control_`, so it is destroyed first.
 };

@@ -97,4 +97,36 @@ void TenantSet::configure_endpoints(const Config& config, const TenantSockets& s
   set_unix_socket_modes(config);
 }
 
+void TenantSet::visit_endpoints(const std::function<void(TenantEndpoint&)>& visit) const {
+  for (const auto& [id, tenant] : tenants_) visit(tenant->get_endpoint());
+}
+
+std::map<std::string, SavedEndpoint> TenantSet::save_endpoints(const TenantSockets& sockets) const {
+  std::map<std::string, SavedEndpoint> saved;
+  for (const auto& [id, tenant] : tenants_) {
+    SavedEndpoint& endpoint = saved[tenant->get_name()] = tenant->get_endpoint().save_connections();
+    endpoint.listeners = save_listeners(sockets.at(tenant->get_name()));
+  }
+  return saved;
+}
+
+Result<> TenantSet::restore_endpoints(const Config& config,
+                                      const std::map<std::string, SavedEndpoint>& saved) const {
+  if (tenants_.size() != config.tenants.size())
+    return make_error("the state has {} tenants, and the configuration {}", tenants_.size(),
+                      config.tenants.size());
+  for (const TenantConfig& tenant : config.tenants) {
+    RunningTenant* running = find_tenant(tenant.name);
+    if (running == nullptr || !saved.contains(tenant.name))
+      return make_error("the state lacks tenant {:?}", tenant.name);
+    running->apply_endpoint_config(tenant);
+  }
+  const std::unique_ptr<ThreadPause> pause = resources_.frontend.pause_threads();
+  for (const auto& [id, tenant] : tenants_) {
+    tenant->get_endpoint().restore_connections(saved.at(tenant->get_name()));
+    tenant->get_cache().release_restored_chains();
+  }
+  return {};
+}
+
 }  // namespace memtide

@@ -42,6 +42,14 @@ class TenantSet {
   // Requires that the running tenants are those of `config`, and that release_sockets has been called.
   void configure_endpoints(const Config& config, const TenantSockets& sockets) const;
 
+  // Requires that all tenants have their endpoints.
+  void visit_endpoints(const std::function<void(TenantEndpoint&)>& visit) const;
+  // Requires a Suspension.
+  std::map<std::string, SavedEndpoint> save_endpoints(const TenantSockets& sockets) const;
+  // Opens the endpoints of restored tenants with their connections, and holds them. Fails unless the running
+  // tenants are those of `config` and of `saved`.
+  Result<> restore_endpoints(const Config& config, const std::map<std::string, SavedEndpoint>& saved) const;
+
  private:
   const TenantResources resources_;
   std::map<TenantId, std::unique_ptr<RunningTenant>> tenants_;

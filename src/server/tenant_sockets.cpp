@@ -80,6 +80,20 @@ Result<TenantSockets> open_tenant_sockets(const Config& config, const TenantSock
   });
 }
 
+std::vector<SavedListener> save_listeners(const ListeningSockets& sockets) {
+  std::vector<SavedListener> listeners;
+  for (const auto& socket : sockets)
+    listeners.push_back({socket->get_descriptor(), socket->get_path(), socket->get_inode()});
+  return listeners;
+}
+
+ListeningSockets adopt_listeners(const std::vector<SavedListener>& listeners) {
+  ListeningSockets sockets;
+  for (const auto& [descriptor, path, inode] : listeners)
+    sockets.push_back(std::make_shared<ListeningSocket>(descriptor, path, inode));
+  return sockets;
+}
+
 int count_descriptors(const TenantSockets& sockets) {
   return static_cast<int>(list_sockets(sockets).size() + sockets.size());
 }

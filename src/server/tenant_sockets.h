@@ -8,6 +8,7 @@
 #include "admin/backend.h"
 #include "base/system/listening_socket.h"
 #include "config/config.h"
+#include "migration/handover/saved_endpoint.h"
 
 namespace memtide {
 
@@ -19,6 +20,10 @@ using TenantSockets = std::map<std::string, ListeningSockets>;
 // Blocks while it resolves names.
 Result<TenantSockets> open_tenant_sockets(const Config& config, const TenantSockets& open_sockets,
                                           ReloadMode mode);
+
+// For the next program, which takes ownership of the descriptors with adopt_listeners.
+std::vector<SavedListener> save_listeners(const ListeningSockets& sockets);
+ListeningSockets adopt_listeners(const std::vector<SavedListener>& listeners);
 
 // Those of the sockets, and one for each tenant's endpoint.
 int count_descriptors(const TenantSockets& sockets);

@@ -35,12 +35,24 @@ PeerSockets bind_peer_port(asio::io_context& context, const HostPort& listen) {
   return {std::move(stream), std::move(datagram)};
 }
 
+// Throws boost::system::system_error.
+PeerSockets adopt_peer_port(asio::io_context& context, const SavedTransport& saved) {
+  int family = 0;
+  socklen_t family_bytes = sizeof(family);
+  getsockopt(saved.stream_descriptor, SOL_SOCKET, SO_DOMAIN, &family, &family_bytes);
+  const bool is_ipv4 = family == AF_INET;
+  return {{context, is_ipv4 ? asio::ip::tcp::v4() : asio::ip::tcp::v6(), saved.stream_descriptor},
+          {context, is_ipv4 ? asio::ip::udp::v4() : asio::ip::udp::v6(), saved.datagram_descriptor}};
+}
+
 }  // namespace
 
 struct PeerTransport::Parts {
   Parts(asio::io_context& context, const PageArena& arena, const TransportOptions& options,
         PeerSockets sockets)
       : port(sockets.stream.local_endpoint().port()),
+        stream_descriptor(sockets.stream.native_handle()),
+        datagram_descriptor(sockets.datagram.native_handle()),
         keys(options.cluster_keys),
         fence(arena),
         resolver(sockets.datagram.local_endpoint().protocol()),
@@ -72,6 +84,8 @@ struct PeerTransport::Parts {
   }
 
   const uint16_t port;
+  const int stream_descriptor;
+  const int datagram_descriptor;
   ClusterKeys keys;
   PageIoSettings settings;
   PageFence fence;
@@ -91,9 +105,14 @@ Result<std::unique_ptr<PeerTransport>> PeerTransport::open(asio::io_context& con
                                                            const PageArena& arena,
                                                            const TransportOptions& options) {
   try {
-    auto parts =
-        std::make_unique<Parts>(control_loop, arena, options, bind_peer_port(control_loop, options.listen));
-    return std::unique_ptr<PeerTransport>(new PeerTransport(std::move(parts)));
+    const SavedTransport* saved = options.saved;
+    std::unique_ptr<PeerTransport> transport(new PeerTransport(
+        std::make_unique<Parts>(control_loop, arena, options,
+                                saved != nullptr ? adopt_peer_port(control_loop, *saved)
+                                                 : bind_peer_port(control_loop, options.listen))));
+    if (saved == nullptr) return transport;
+    transport->parts_->page_transfer.set_write_sequence(saved->write_sequence);
+    return transport->get_fence().restore_state(saved->fence).map([&] { return std::move(transport); });
   } catch (const boost::system::system_error& error) {
     return make_error("cannot listen on peer_listen {} (TCP and UDP): {}", to_string(options.listen),
                       error.code().message());
@@ -128,6 +147,19 @@ PageTransfer& PeerTransport::get_page_transfer() { return parts_->page_transfer;
 
 std::unique_ptr<PageReader> PeerTransport::create_page_reader(asio::io_context& worker_loop) {
   return std::make_unique<TcpPageReader>(worker_loop, parts_->monitor, parts_->settings);
+}
+
+std::unique_ptr<ThreadPause> PeerTransport::pause_transfers() {
+  auto pause = std::make_unique<ThreadPause>();
+  for (size_t index = 0; index < parts_->transfer_loops.get_count(); ++index)
+    asio::post(parts_->transfer_loops.get_context(index), pause->make_task());
+  pause->wait_for_tasks();
+  return pause;
+}
+
+SavedTransport PeerTransport::save_state() const {
+  return {parts_->stream_descriptor, parts_->datagram_descriptor, parts_->page_transfer.get_write_sequence(),
+          parts_->fence.save_state()};
 }
 
 PageServerCounters PeerTransport::get_page_server_counters() const {

@@ -15,8 +15,10 @@
 #include "base/result.h"
 #include "base/statistics/lender_event.h"
 #include "base/system/address.h"
+#include "base/system/thread_pause.h"
 #include "memory/page_arena.h"
 #include "memory/page_io.h"
+#include "migration/handover/envelope.h"
 #include "transport/flow_control/page_io_settings.h"
 #include "transport/page/borrower_counters.h"
 #include "transport/page/page_fence.h"
@@ -35,6 +37,7 @@ struct TransportOptions {
   uint32_t thread_count =
       1;                    // For the item reads of borrowers, and as many for transfers in both directions.
   uint64_t pool_bytes = 0;  // At the start. A larger pool allows more transfer buffers.
+  const SavedTransport* saved = nullptr;  // If set, the transport continues from it, with its sockets.
   // `sender` is authenticated.
   std::function<void(Incarnation sender, std::string_view message)> on_message = [](auto, auto) {};
   std::function<void(std::string_view payload)> on_datagram = [](auto) {};
@@ -67,6 +70,10 @@ class PeerTransport {
   std::unique_ptr<PageReader> create_page_reader(boost::asio::io_context& worker_loop);
   PageServerCounters get_page_server_counters() const;
   const BorrowerCounters& get_borrower_counters() const;
+  // Holds the page transfers of both directions until the result is destroyed.
+  [[nodiscard]] std::unique_ptr<ThreadPause> pause_transfers();
+  // Requires that those and the control loop are paused.
+  SavedTransport save_state() const;
 
  private:
   struct Parts;

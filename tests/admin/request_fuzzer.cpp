@@ -22,6 +22,7 @@ class CheckingBackend final : public AdminBackend {
   Result<> forget_server(const std::string& /*name*/) override { return {}; }
   Result<> save_state() override { return {}; }
   Result<ReloadReport> reload_config(ReloadMode /*mode*/, bool /*is_forced*/) override { return {}; }
+  std::string upgrade_program(const UpgradeCommand& /*command*/) override { return {}; }
   void start_drain(std::optional<Duration> notice) override {
     check_duration(notice.value_or(Duration::zero()));
   }

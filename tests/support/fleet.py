@@ -56,6 +56,7 @@ class Server:
         self.config_path = fleet.directory / f"server-{len(fleet.servers)}.toml"
         self.log_path = self.config_path.with_suffix(".log")
         self.process: subprocess.Popen | None = None
+        self.program = MEMTIDE
         self.command_prefix: list[str] = []  # Such as prlimit and its options.
         self._fleet = fleet
         self._is_exit_expected = False
@@ -71,7 +72,7 @@ class Server:
         assert not self.is_running()
         self.write_config()
         with self.log_path.open("ab") as log:
-            self.process = start_process(*self.command_prefix, MEMTIDE, "serve", "--config", self.config_path,
+            self.process = start_process(*self.command_prefix, self.program, "serve", "--config", self.config_path,
                                          stdout=log, stderr=log)
         self._is_exit_expected = False
         if wait:
@@ -94,6 +95,10 @@ class Server:
         assert self.process is not None and self.is_running(), f"{self.name} has exited:\n{self.read_log()[-4000:]}"
         self._is_exit_expected |= signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)
         self.process.send_signal(signal_number)
+
+    def expect_exit(self) -> None:
+        """For a server that another process will stop."""
+        self._is_exit_expected = True
 
     def pause(self) -> None:
         """Sends SIGSTOP, and waits until all threads have stopped."""

@@ -81,7 +81,20 @@ ino_t read_inode(const std::filesystem::path& path) {
   return lstat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
+Tcp::endpoint read_local_address(int descriptor) {
+  Tcp::endpoint address;
+  socklen_t address_bytes = address.capacity();
+  getsockname(descriptor, address.data(), &address_bytes);
+  return address;
+}
+
 }  // namespace
+
+ListeningSocket::ListeningSocket(int descriptor, std::filesystem::path path, ino_t inode)
+    : descriptor_(descriptor),
+      address_(path.empty() ? read_local_address(descriptor) : Address()),
+      path_(std::move(path)),
+      inode_(inode) {}
 
 ListeningSocket::ListeningSocket(int descriptor, std::filesystem::path path)
     : descriptor_(descriptor), path_(std::move(path)), inode_(read_inode(path_)) {}

@@ -24,6 +24,8 @@ class ListeningSocket {
   ListeningSocket(int descriptor, Address address) : descriptor_(descriptor), address_(std::move(address)) {}
   // A Unix socket that is bound to `path`. Its address overlaps no other. The destructor removes the file.
   ListeningSocket(int descriptor, std::filesystem::path path);
+  // Adopts the socket of another program. `path` and `inode` are those of a Unix socket, or empty and 0.
+  ListeningSocket(int descriptor, std::filesystem::path path, ino_t inode);
   ~ListeningSocket();
   ListeningSocket(const ListeningSocket&) = delete;
   ListeningSocket& operator=(const ListeningSocket&) = delete;
@@ -45,6 +47,7 @@ class ListeningSocket {
   const Address& get_address() const { return address_; }
   // Empty for a TCP socket.
   const std::filesystem::path& get_path() const { return path_; }
+  ino_t get_inode() const { return inode_; }
   // False once the file of a Unix socket has been removed or replaced.
   bool owns_file() const;
 

@@ -26,7 +26,11 @@ class PartialValue {
 
   PartialValue() = default;
   explicit PartialValue(uint32_t total_bytes) : total_bytes_(total_bytes) {}
+  // Continues one that another program has begun.
+  PartialValue(ChainReference chain, uint32_t total_bytes, int lifetime_offset)
+      : chain_(std::move(chain)), total_bytes_(total_bytes), lifetime_offset_(lifetime_offset) {}
 
+  int get_lifetime_offset() const { return lifetime_offset_; }
   uint32_t get_total_bytes() const { return total_bytes_; }
   uint32_t get_written_bytes() const { return chain_ ? chain_->value_bytes.load() : 0; }
   uint32_t get_missing_bytes() const { return total_bytes_ - get_written_bytes(); }

@@ -97,6 +97,7 @@ int run_recall(const ClientOptions& client);
 int run_drain(const ClientOptions& client, const DrainOptions& options);
 int run_reserve(const ClientOptions& client, const ReserveOptions& options);
 int run_forget(const ClientOptions& client, const std::string& node);
+int run_upgrade(const ClientOptions& client, bool is_fleet_wide);
 int run_reload(const ClientOptions& client, bool is_dry_run, bool is_forced);
 
 }  // namespace memtide

@@ -110,6 +110,16 @@ std::string record_losses(BorrowerLosses& losses, json& result) {
   return ", and the borrowers that report their losses lost " + amount;
 }
 
+// Adds the items of the server's own tenants to `result`, if there are any. Returns a clause about them.
+std::string record_own_items(const json& status, json& result) {
+  uint64_t item_count = 0;
+  for (const json& tenant : status.at("tenants")) item_count += tenant.value("item_count", uint64_t{0});
+  if (item_count == 0) return "";
+  result["own_items"] = item_count;
+  return fmt::format(". A restart will lose the {} items of its own tenants, which `memtide upgrade` keeps",
+                     item_count);
+}
+
 // Returns the exit code of a drain that must not start, or kExitSuccess.
 int check_drain(const ClientOptions& client, const Target& target) {
   if (target.status.at("lent").empty()) return kExitSuccess;
@@ -192,16 +202,20 @@ int run_drain(const ClientOptions& client, const DrainOptions& options) {
       watch_borrowers(client, *target, options.skips_wait || options.notice == Duration::zero());
   json arguments = json::object();
   if (options.notice) arguments["notice"] = fmt::format("{:f}s", to_seconds(*options.notice));
-  const Result<json> response = send_command(client, server, "/v1/drain", arguments);
-  if (!response || options.skips_wait)
-    return print_result(client, server, response, [](const json&) { return "draining"; });
+  Result<json> response = send_command(client, server, "/v1/drain", arguments);
+  if (!response || options.skips_wait) {
+    const std::string restart_clause = response ? record_own_items(target->status, *response) : "";
+    return print_result(client, server, response, [&](const json&) { return "draining" + restart_clause; });
+  }
   if (const int exit_code = wait_until_drained(client, server, losses); exit_code != kExitSuccess)
     return exit_code;
   json result{{"node", server.name}, {"draining", true}, {"lent_pages", 0}};
   const std::string loss_clause = record_losses(losses, result);
+  const std::string restart_clause =
+      record_own_items(fetch_status(client, server).value_or(target->status), result);
   print_result(client, server, result, [&](const json&) {
-    return fmt::format("drained{}; it lends nothing until `memtide drain --undo`, also after a restart",
-                       loss_clause);
+    return fmt::format("drained{}; it lends nothing until `memtide drain --undo`, also after a restart{}",
+                       loss_clause, restart_clause);
   });
   if (accepts_losses || result.at("lost_items") == 0) return kExitSuccess;
   return report_error(kExitFailure, "the drain is complete" + loss_clause);

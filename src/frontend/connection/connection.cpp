@@ -129,7 +129,7 @@ void Connection::prefetch_items(TimePoint now) {
 }
 
 bool Connection::can_execute() const {
-  if (is_delayed() || !is_writable_ || read_ahead_.is_in_round()) return false;
+  if (is_delayed() || !is_writable_ || read_ahead_.is_in_round() || is_suspended()) return false;
   return is_readable_ || has_short_write_ || state_ != Session::State::kNeedsInput;
 }
 
@@ -194,7 +194,7 @@ void Connection::execute_requests(TimePoint now, size_t work_bytes) {
 
 // A connection keeps what others may wait for only while it runs, or waits for that itself.
 void Connection::release_resources(size_t free_bytes) {
-  if (!is_writable_) {
+  if (!is_writable_ || is_suspended()) {
     if (state_ == Session::State::kAwaitsMemory || is_awaiting_remote() || session_.awaits_copy_lock())
       state_ = Session::State::kYielded;
     session_.release_copy_lock();
@@ -236,7 +236,7 @@ bool Connection::may_have_backlog(TimePoint now) const {
 // that the socket's byte counts do not show.
 size_t Connection::process_input(TimePoint now, size_t read_bytes, const Session::Limits& limits) {
   // Replies that have waited for a remote read are sent before the next requests can start another.
-  const bool may_read_again = state_ == Session::State::kNeedsInput;
+  const bool may_read_again = state_ == Session::State::kNeedsInput && !is_held_;
   const uint64_t initial_bytes = count_transferred_bytes();
   size_t hidden_bytes = 0;
   do {
@@ -294,6 +294,50 @@ void Connection::set_context(const ConnectionContext& context, TimePoint now) {
   read_ahead_.set_queue(context.waits);
   request_timer_.set_counters(context_->get_counters().request_states, now);
   stream_->get_socket().set_list(context_->get_counters().connections);
+}
+
+void Connection::set_held(bool is_held) {
+  is_held_ = is_held;
+  if (!is_suspended() || is_drained()) return;
+  release_resources(get_free_bytes());
+  if (is_writable_) stream_->cancel_write();
+}
+
+bool Connection::has_unfinished_work() const {
+  return !can_save_state() ||
+         (!is_transferable() && (!is_drained() || has_short_write_ || session_.is_within_long_line()));
+}
+
+SavedConnection Connection::save_state() const {
+  return {.descriptor = get_descriptor(),
+          .address = get_peer_address(),
+          .accept_index = get_socket().get_accept_index(),
+          .session = session_.save_state(),
+          .input = std::string(input_.get_bytes()),
+          .output = std::string(output_.get_bytes()),
+          .arrival_time = get_status().arrival_time.value_or(Clock::now()),
+          .activity_time = last_activity_time_,
+          .is_closing = state_ == Session::State::kClosed,
+          .has_unsent_limit = has_unsent_limit_};
+}
+
+bool Connection::restore_state(const SavedConnection& saved) {
+  if (!session_.restore_state(saved.session)) return false;
+  last_activity_time_ = saved.activity_time;
+  has_unsent_limit_ = saved.has_unsent_limit;
+  has_short_write_ = !saved.output.empty();
+  if (has_short_write_) output_.append(saved.output);
+  if (!saved.input.empty()) {
+    input_.append(saved.input);
+    arrivals_.record_read(input_.size(), saved.arrival_time, /*is_socket_empty=*/true);
+    read_ahead_.record_read(input_.size(), saved.arrival_time, Clock::now());
+    session_.record_read(saved.arrival_time);
+  }
+  session_.record_input(saved.arrival_time);
+  if (!input_.empty() || saved.session.download) state_ = Session::State::kYielded;
+  if (saved.is_closing) state_ = Session::State::kClosed;
+  account_buffers();
+  return true;
 }
 
 // Turns do not show all activity: the kernel sends replies by itself, and after a pause of the server it has

@@ -61,7 +61,8 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool is_runnable() const { return has_read_ahead_step() || can_execute(); }
   // True if the next turn only reads ahead. It executes nothing, and is allowed during any wait.
   bool has_read_ahead_step() const {
-    return (read_ahead_.has_step() || has_prefetch_step() || has_line_step_) && !can_execute();
+    return (read_ahead_.has_step() || has_prefetch_step() || has_line_step_) && !can_execute() &&
+           (!is_held_ || is_in_round());
   }
   void run_read_ahead_step(TimePoint now);
   // Requires is_runnable() and !has_read_ahead_step(). Does about `work_bytes` of work. Returns false if the
@@ -91,6 +92,17 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // Requires is_movable(). Call it on the present worker, and everything else on that of `context`.
   void set_context(const ConnectionContext& context, TimePoint now);
 
+  // A held connection runs only while it has_unfinished_work, and reads ahead only in a round.
+  void set_held(bool is_held);
+  // True until save_state is allowed, or, if it is not transferable, until it is between requests.
+  bool has_unfinished_work() const;
+  bool is_transferable() const { return stream_->is_transferable(); }
+  // Requires is_transferable() and no unfinished work.
+  SavedConnection save_state() const;
+  // For a new connection. Returns false if it cannot continue, and is to be destroyed.
+  bool restore_state(const SavedConnection& saved);
+
+  bool can_save_state() const { return session_.can_save_state(); }
   int get_descriptor() const { return get_socket().get_descriptor(); }
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
@@ -101,7 +113,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   }
   // True if only the client can end the connection's wait.
   bool is_waiting_for_client() const {
-    return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round() && !stream_->is_paced();
+    return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round() && !stream_->is_paced() && !is_held_;
   }
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
@@ -114,6 +126,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
     return state_ != Session::State::kNeedsInput && state_ != Session::State::kYielded &&
            state_ != Session::State::kClosed;
   }
+  bool is_suspended() const { return is_held_ && !has_unfinished_work(); }
   bool has_prefetch_step() const { return has_prefetch_step_ && !read_ahead_.is_in_round(); }
   void end_wait();
   bool can_execute() const;
@@ -172,6 +185,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool has_short_write_ = false;   // output_ is the rest of one, and not replies held for a remote read.
   bool has_unsent_limit_ = true;   // See ClientSocket::set_unsent_limit.
   bool is_memory_scarce_ = false;  // In the current turn.
+  bool is_held_ = false;
   bool has_close_event_ = false;
   bool has_sent_since_close_ = false;
   bool has_urgent_data_ = false;    // A read stops at its mark, so a short one does not show an empty socket.

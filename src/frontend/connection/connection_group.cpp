@@ -60,6 +60,7 @@ void ConnectionGroup::attach_connection(std::list<Entry>& source) {
   entries_.splice(entries_.end(), source);
   entry.position = std::prev(entries_.end());
   open_entries_[entry.descriptor] = &entry;
+  entry.connection.set_held(is_held_);
   record_buffers(entry);
   if (!worker_.watch_socket(entry.descriptor, entry)) close_connection(entry);
   arm_timer();
@@ -112,6 +113,46 @@ void ConnectionGroup::run_level(size_t level, TimePoint& now, Duration duration)
                                          Session::Limits().work_bytes);
     run_connection(runnable_entries_.pop_element(level), now, work_bytes);
   }
+}
+
+void ConnectionGroup::set_held(bool is_held) {
+  is_held_ = is_held;
+  const TimePoint now = Clock::now();
+  for (Entry& entry : entries_) {
+    entry.connection.set_held(is_held);
+    schedule_connection(entry, now);
+  }
+}
+
+HoldStatus ConnectionGroup::poll_hold() {
+  worker_.collect_events();
+  HoldStatus status;
+  for (Entry& entry : entries_) {
+    Connection& connection = entry.connection;
+    connection.set_held(true);  // It may have been granted a lock or memory since.
+    if (connection.has_unfinished_work())
+      ++(connection.can_save_state() ? status.busy_tls_count : status.busy_count);
+  }
+  return status;
+}
+
+void ConnectionGroup::close_idle_tls_connections() {
+  close_connections_if([](const Entry& entry) {
+    return !entry.connection.is_transferable() && !entry.connection.has_unfinished_work();
+  });
+}
+
+void ConnectionGroup::save_connections(std::vector<SavedConnection>& saved) const {
+  for (const Entry& entry : entries_) {
+    if (entry.connection.is_transferable()) saved.push_back(entry.connection.save_state());
+  }
+}
+
+void ConnectionGroup::restore_connection(std::unique_ptr<Stream> stream, const SavedConnection& saved) {
+  std::list<Entry> added;
+  if (!added.emplace_back(*this, std::move(stream)).connection.restore_state(saved))
+    return context_.get_counters().evicted_connections.add(1);
+  attach_connection(added);
 }
 
 void ConnectionGroup::update_policy(std::shared_ptr<const AccessPolicy> policy) {

@@ -3,7 +3,7 @@
 // One rule frees memory. While the tenant exceeds `max_buffered`, or a connection waits for memory that only
 // clients can free, the stalled connections that hold some are closed, the longest stall first.
 //
-// Used only on the worker's thread.
+// Used only on the worker's thread, or while that is paused.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,6 +18,7 @@
 #include "frontend/connection/connection.h"
 #include "frontend/connection/connection_mover.h"
 #include "frontend/connection/group_page_reader.h"
+#include "frontend/connection/tenant_endpoint.h"
 #include "frontend/scheduling/scheduler.h"
 #include "frontend/scheduling/turn_queue.h"
 
@@ -56,6 +57,13 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   // The connections with `closed_descriptors` join `round`. After a pause, so do all that may have a backlog.
   void join_round(const std::shared_ptr<const CloseMonitor::Round>& round,
                   std::span<const int> closed_descriptors);
+
+  // See TenantEndpoint for these.
+  void set_held(bool is_held);
+  HoldStatus poll_hold();
+  void close_idle_tls_connections();
+  void save_connections(std::vector<SavedConnection>& saved) const;
+  void restore_connection(std::unique_ptr<Stream> stream, const SavedConnection& saved);
 
   // Closes the connections that `policy` excludes.
   void update_policy(std::shared_ptr<const AccessPolicy> policy);
@@ -101,6 +109,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   size_t next_level_ = 0;
   boost::asio::steady_timer timer_;
   bool is_timer_armed_ = false;
+  bool is_held_ = false;
   std::function<void()> on_closed_;
 };
 

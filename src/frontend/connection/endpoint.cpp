@@ -88,6 +88,45 @@ void Endpoint::set_sockets(const ListeningSockets& sockets) {
   run_and_wait(resources_.acceptor_context, [&] { listener_.set_sockets(sockets); });
 }
 
+void Endpoint::set_held(bool is_held) {
+  hold_pause_ = is_held ? mover_.pause_moves() : nullptr;
+  listener_.set_held(is_held);
+  for (const auto& group : groups_) group->set_held(is_held);
+}
+
+HoldStatus Endpoint::poll_hold() {
+  HoldStatus status;
+  for (const auto& group : groups_) status += group->poll_hold();
+  return status;
+}
+
+void Endpoint::close_idle_tls_connections() {
+  for (const auto& group : groups_) group->close_idle_tls_connections();
+}
+
+SavedEndpoint Endpoint::save_connections() const {
+  SavedEndpoint saved{.accepted_count = tenant_.accepted_connections.get_value(),
+                      .recent_deletes = tenant_.recent_deletes.save_entries(),
+                      .flush_time = tenant_.recent_deletes.get_flush_time()};
+  saved.connections.reserve(tenant_.count_open_connections());
+  for (const auto& group : groups_) group->save_connections(saved.connections);
+  return saved;
+}
+
+// The PauseDetector of a new front end reports a pause, so a round orders the writes in the connections'
+// input.
+void Endpoint::restore_connections(const SavedEndpoint& saved) {
+  set_held(true);
+  tenant_.accepted_connections.add(saved.accepted_count);
+  tenant_.recent_deletes.restore_entries(saved.recent_deletes);
+  tenant_.recent_deletes.record_flush(saved.flush_time);
+  for (size_t index = 0; index < saved.connections.size(); ++index) {
+    const auto worker_index = static_cast<uint32_t>(index % groups_.size());
+    if (auto stream = listener_.adopt_connection(saved.connections[index], worker_index))
+      groups_[worker_index]->restore_connection(std::move(stream), saved.connections[index]);
+  }
+}
+
 void Endpoint::start_round() {
   listener_.drain_backlog([this, round = closes_.start_round(tenant_.pending_writes.take_sequence(),
                                                              Clock::now())] { dispatch_round(round); });

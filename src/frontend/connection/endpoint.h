@@ -38,6 +38,11 @@ class Endpoint final : public TenantEndpoint {
   void update_config(const TenantConfig& config) override;
   void release_addresses(const ListeningSockets& next) override;
   void set_sockets(const ListeningSockets& sockets) override;
+  void set_held(bool is_held) override;
+  HoldStatus poll_hold() override;
+  void close_idle_tls_connections() override;
+  SavedEndpoint save_connections() const override;
+  void restore_connections(const SavedEndpoint& saved) override;
   ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }
   LatencyByTier get_latency() const override { return tenant_.get_latency(); }
 
@@ -53,6 +58,7 @@ class Endpoint final : public TenantEndpoint {
   std::vector<std::shared_ptr<ConnectionGroup>> groups_;  // One per worker, and used on its thread.
   ConnectionMover mover_{resources_.balancer, groups_};
   Listener listener_;
+  ConnectionMover::Pause hold_pause_;
 };
 
 }  // namespace memtide

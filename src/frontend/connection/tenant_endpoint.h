@@ -9,12 +9,25 @@
 #include "base/system/listening_socket.h"
 #include "config/config.h"
 #include "memory/page_io.h"
+#include "migration/handover/saved_endpoint.h"
 
 namespace memtide {
 
 // Called once for each worker by the constructor of Frontend, before the worker's thread starts. The
 // reader is destroyed after the thread has stopped and before its io_context.
 using PageReaderFactory = std::function<std::unique_ptr<PageReader>(boost::asio::io_context&)>;
+
+// The connections of a held endpoint that still run.
+struct HoldStatus {
+  HoldStatus& operator+=(const HoldStatus& other) {
+    busy_count += other.busy_count;
+    busy_tls_count += other.busy_tls_count;
+    return *this;
+  }
+
+  size_t busy_count = 0;      // Those that prevent save_connections. See Session::can_save_state.
+  size_t busy_tls_count = 0;  // TLS connections that are within a request.
+};
 
 // One tenant's client connections.
 class TenantEndpoint {
@@ -30,6 +43,19 @@ class TenantEndpoint {
   virtual void release_addresses(const ListeningSockets& next) = 0;
   // Accepts connections from these sockets only. No other endpoint may have any of them.
   virtual void set_sockets(const ListeningSockets& sockets) = 0;
+
+  // The next five hand the connections to another program, and require Frontend::pause_threads.
+  //
+  // A held endpoint starts no request that it need not finish before save_connections.
+  virtual void set_held(bool is_held) = 0;
+  // Requires that the threads have run since set_held(true).
+  virtual HoldStatus poll_hold() = 0;
+  // Closes those that are between requests. OpenSSL cannot export a connection.
+  virtual void close_idle_tls_connections() = 0;
+  // Requires that poll_hold has found no busy connection in this pause. Omits TLS connections and listeners.
+  virtual SavedEndpoint save_connections() const = 0;
+  // For a new endpoint, which is then held. Give it its sockets before the hold ends.
+  virtual void restore_connections(const SavedEndpoint& saved) = 0;
 
   virtual ConnectionCounters get_counters() const = 0;
   virtual LatencyByTier get_latency() const = 0;

@@ -21,6 +21,14 @@ TimePoint RecentDeletes::get_delete_time(uint64_t hash) const {
   return std::max(flush_time_.load(), TimePoint(std::chrono::milliseconds(entry & kTimeMask)));
 }
 
+// Without the trailing empty entries, so an unused table stays unmapped.
+std::string RecentDeletes::save_entries() const {
+  const std::string_view bytes(table_.data(), table_.size());
+  return std::string(bytes.substr(0, bytes.find_last_not_of('\0') + 1));
+}
+
+void RecentDeletes::restore_entries(std::string_view bytes) { bytes.copy(table_.data(), table_.size()); }
+
 std::atomic_ref<uint64_t> RecentDeletes::get_entry(uint64_t hash) const {
   return std::atomic_ref(reinterpret_cast<uint64_t*>(table_.data())[hash % kEntryCount]);
 }

@@ -7,6 +7,8 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <string>
+#include <string_view>
 
 #include "base/clock.h"
 #include "base/system/mapped_region.h"
@@ -21,6 +23,11 @@ class RecentDeletes {
   void record_flush(TimePoint now) { flush_time_ = now; }
   // Of the key's latest delete or the latest flush, rounded down to milliseconds, or TimePoint::min().
   TimePoint get_delete_time(uint64_t hash) const;
+  TimePoint get_flush_time() const { return flush_time_; }
+
+  // For another program with the same hash seed. These two are not thread-safe.
+  std::string save_entries() const;
+  void restore_entries(std::string_view bytes);
 
  private:
   std::atomic_ref<uint64_t> get_entry(uint64_t hash) const;

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "cache/command/unavailable_item.h"
 #include "frontend/session/statistics.h"
+#include "migration/handover/saved_decoder.h"
 
 namespace memtide {
 namespace {
@@ -120,6 +121,26 @@ bool Session::has_revoked_credential() const {
   if (!policy.requires_authentication()) return false;
   if (credential_) return !policy.accepts_credential(*credential_);
   return !decoder_.requires_authentication && (has_partial_value() || decoder_.key_list.is_active());
+}
+
+SavedSession Session::save_state() const {
+  return {.decoder = save_decoder(decoder_),
+          .credential = credential_,
+          .failed_authentication_count = failed_authentication_count_,
+          .upload = has_partial_value() ? std::optional(upload_.save_state()) : std::nullopt,
+          .download = download_ ? std::optional(download_->save_state()) : std::nullopt,
+          .idle_time = sequencer_.get_idle_time()};
+}
+
+bool Session::restore_state(const SavedSession& saved) {
+  Cache& cache = *context_->tenant.cache;
+  decoder_ = restore_decoder(saved.decoder);
+  decoder_.offers_authentication = context_->policy->requires_authentication();
+  credential_ = saved.credential;
+  failed_authentication_count_ = saved.failed_authentication_count;
+  if (saved.idle_time) sequencer_.set_idle_time(*saved.idle_time);
+  if (saved.download) download_ = ValueDownload::restore_state(*saved.download, cache);
+  return (!saved.download || download_) && (!saved.upload || upload_.restore_state(*saved.upload, cache));
 }
 
 // The command of a partial value is decoded repeatedly, and a reload must not change it.

@@ -40,6 +40,27 @@ std::unique_ptr<ValueDownload> ValueDownload::start_frame(SessionCall& call, con
   return download;
 }
 
+std::unique_ptr<ValueDownload> ValueDownload::restore_state(const SavedDownload& saved, Cache& cache) {
+  auto download = std::make_unique<ValueDownload>();
+  if (saved.chain_id) download->chain_ = cache.reference_restored_chain(*saved.chain_id);
+  if (saved.chain_id && !download->chain_) return nullptr;
+  download->value_bytes_ = saved.value_bytes;
+  download->suffix_ = saved.suffix;
+  download->offset_ = saved.offset;
+  download->frame_ = saved.frame;
+  download->is_compressed_ = saved.is_compressed;
+  return download;
+}
+
+SavedDownload ValueDownload::save_state() const {
+  return {chain_ ? std::optional(chain_->id) : std::nullopt,
+          value_bytes_,
+          offset_,
+          suffix_,
+          frame_,
+          is_compressed_};
+}
+
 void ValueDownload::send_referenced_values(SessionCall& call, std::unique_ptr<ValueDownload>& download) {
   const size_t repeatable_bytes = download ? std::exchange(download->queued_bytes_, 0) : 0;
   size_t dropped_bytes = 0;

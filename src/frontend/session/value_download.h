@@ -7,6 +7,7 @@
 #include <string>
 
 #include "frontend/session/remote_reads.h"
+#include "migration/handover/saved_endpoint.h"
 
 namespace memtide {
 
@@ -16,6 +17,8 @@ class ValueDownload {
   // `item`, or because it has a LargeFrame that may not be copied.
   static std::unique_ptr<ValueDownload> start_chain(SessionCall& call, const Item& item);
   static std::unique_ptr<ValueDownload> start_frame(SessionCall& call, const CacheAccess& access);
+  // Returns null if `cache` lacks the value.
+  static std::unique_ptr<ValueDownload> restore_state(const SavedDownload& saved, Cache& cache);
   // Must precede the end of a CacheAccess, and its remote reads. Resets `download`, which may be null, once
   // the channel has all of it.
   static void send_referenced_values(SessionCall& call, std::unique_ptr<ValueDownload>& download);
@@ -29,6 +32,7 @@ class ValueDownload {
     reads.start_value_round(call, access, *chain_, offset_, is_compressed_);
   }
   size_t get_frame_bytes() const { return frame_.size(); }
+  SavedDownload save_state() const;
 
  private:
   size_t get_total_bytes() const { return value_bytes_ + suffix_.size(); }

@@ -54,6 +54,15 @@ class WriteSequencer {
   // Call when bytes have left the middle of the input.
   void restart_scan() { scan_.restart(); }
   uint64_t get_executed_count() const { return executed_count_; }
+  // The time of the last request, if no part of another has arrived since.
+  std::optional<TimePoint> get_idle_time() const {
+    return is_idle_ ? std::optional(last_request_time_) : std::nullopt;
+  }
+  // For a connection that another program has served until now.
+  void set_idle_time(TimePoint time) {
+    last_request_time_ = time;
+    is_idle_ = true;
+  }
 
   // Registers the next few writes of `input`, at whose start `decoder` is, unless they exceed the
   // connection's share of `max_table_bytes`. Overwrites `batch`. Returns true if a further call may find

@@ -91,8 +91,18 @@ void Listener::set_sockets(const ListeningSockets& sockets) {
 }
 
 void Listener::drain_backlog(std::function<void()> on_drained) {
+  const bool was_held = std::exchange(is_held_, false);
   for (Acceptor& acceptor : acceptors_) acceptor.accept_queued_connections();
+  is_held_ = was_held;
   handshaker_.process_arrived_input(std::move(on_drained));
+}
+
+std::unique_ptr<Stream> Listener::adopt_connection(const SavedConnection& saved, uint32_t worker_index) {
+  auto socket = std::make_unique<ClientSocket>(saved.descriptor, saved.address, saved.accept_index,
+                                               tenant_.worker_counters[worker_index].connections,
+                                               resources_.open_connections);
+  if (!closes_.watch_connection({worker_index, saved.descriptor})) return nullptr;
+  return std::make_unique<Stream>(std::move(socket), *pacer_);
 }
 
 void Listener::stop() {
@@ -109,6 +119,7 @@ void Listener::remove_acceptors_if(const std::function<bool(Acceptor&)>& predica
 }
 
 boost::system::error_code Listener::accept_connection(int listening_descriptor) {
+  if (is_held_) return {EBUSY, boost::system::system_category()};  // The Acceptor tries again later.
   sockaddr_storage storage{};
   auto* peer = reinterpret_cast<sockaddr*>(&storage);
   socklen_t peer_bytes = sizeof(storage);

@@ -14,6 +14,7 @@
 #include "frontend/ordering/close_monitor.h"
 #include "frontend/session/tenant_context.h"
 #include "frontend/stream/handshaker.h"
+#include "migration/handover/saved_endpoint.h"
 
 namespace memtide {
 
@@ -51,6 +52,10 @@ class Listener {
   // Calls `on_drained` once add_stream has got every connection on which a client can have sent a request
   // before this call. With TLS that can be later. Requires that the previous call's callback has run.
   void drain_backlog(std::function<void()> on_drained);
+  // While held, only drain_backlog accepts connections. The others stay in the kernel's queue.
+  void set_held(bool is_held) { is_held_ = is_held; }
+  // Returns the stream of a connection that another program has accepted, or null after closing it.
+  std::unique_ptr<Stream> adopt_connection(const SavedConnection& saved, uint32_t worker_index);
   // No callback follows.
   void stop();
 
@@ -69,6 +74,7 @@ class Listener {
   std::list<Acceptor> acceptors_;
   ListeningSockets sockets_;
   Handshaker handshaker_;
+  bool is_held_ = false;
 };
 
 }  // namespace memtide

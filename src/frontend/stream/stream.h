@@ -57,6 +57,8 @@ class Stream {
 
   // The memory of the bytes in transit.
   virtual size_t get_buffered_bytes() const { return 0; }
+  // True if another program can continue the stream with the socket alone.
+  virtual bool is_transferable() const { return true; }
   // False if `policy` would refuse this client's connection.
   virtual bool is_admitted_by(const AccessPolicy& policy) const;
 

@@ -44,6 +44,7 @@ class TlsClientStream final : public Stream {
   size_t count_readable_bytes(size_t max_bytes) override;
   bool has_unsent_bytes() const override { return !unsent_.empty(); }
   size_t get_buffered_bytes() const override;
+  bool is_transferable() const override { return false; }
   bool is_admitted_by(const AccessPolicy& policy) const override;
 
  private:

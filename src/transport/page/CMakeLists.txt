@@ -9,4 +9,4 @@ memtide_add_library(page
     page_server.cpp
     tcp_page_reader.cpp
     tcp_page_transfer.cpp
-  DEPENDS memtide_flow_control memtide_memory memtide_peer)
+  DEPENDS memtide_flow_control memtide_memory memtide_peer memtide_serialization)

@@ -7,6 +7,8 @@
 #include <cstring>
 #include <mutex>
 
+#include "serialization/state_codec.h"
+
 namespace memtide {
 namespace {
 
@@ -19,6 +21,16 @@ constexpr size_t kMinBytesPerRange = 4 * kKiB;
 using ByteRange = boost::icl::right_open_interval<uint64_t>;
 
 ByteRange make_range(uint32_t offset, size_t length) { return {offset, offset + length}; }
+
+struct SavedGrant {
+  void visit_state(auto& visit) { visit(page, borrower, generation, write_sequence, readable_ranges); }
+
+  PageIndex page = 0;
+  Incarnation borrower = 0;
+  LeaseGeneration generation = 0;
+  uint64_t write_sequence = 0;
+  std::vector<std::pair<uint64_t, uint64_t>> readable_ranges;  // First and end offsets.
+};
 
 }  // namespace
 
@@ -113,6 +125,38 @@ bool PageFence::expose_bytes(const PageCapability& capability, uint32_t offset, 
     if (!boost::icl::contains(entry.readable_ranges, make_range(offset, length))) return false;
     copy({arena_.get_page(capability.page) + offset, length});
     return true;
+  });
+}
+
+std::string PageFence::save_state() const {
+  std::vector<SavedGrant> grants;
+  for (Stripe& stripe : stripes_) {
+    const std::scoped_lock lock(stripe.mutex);
+    for (const auto& [page, entry] : stripe.entries) {
+      SavedGrant& grant =
+          grants.emplace_back(SavedGrant{page, entry.borrower, entry.generation, entry.write_sequence});
+      for (const ByteRange& range : entry.readable_ranges)
+        grant.readable_ranges.emplace_back(range.lower(), range.upper());
+    }
+  }
+  return encode_state(grants);
+}
+
+Result<> PageFence::restore_state(std::string_view bytes) {
+  return catch_state_error([&] {
+    std::vector<SavedGrant> grants;
+    read_state(bytes, grants);
+    for (const SavedGrant& grant : grants) {
+      require_state(grant.page < arena_.get_max_page_count(), "lent page {} is beyond the arena", grant.page);
+      Entry entry{grant.borrower, grant.generation, grant.write_sequence};
+      for (const auto& [first, end] : grant.readable_ranges) {
+        require_state(end <= get_page_bytes(), "a readable range of page {} ends at {}", grant.page, end);
+        entry.readable_ranges += ByteRange(first, end);
+      }
+      Stripe& stripe = get_stripe(grant.page);
+      const std::scoped_lock lock(stripe.mutex);
+      stripe.entries[grant.page] = std::move(entry);
+    }
   });
 }
 

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "base/result.h"
 #include "base/types.h"
 #include "memory/page_arena.h"
 
@@ -58,6 +59,10 @@ class PageFence {
   // if the result is true.
   bool expose_bytes(const PageCapability& capability, uint32_t offset, size_t length,
                     absl::FunctionRef<void(std::span<const char> bytes)> copy) const;
+
+  // For the next program. A write in progress stays unreadable there.
+  std::string save_state() const;
+  Result<> restore_state(std::string_view bytes);
 
   // Starts to load what read_bytes will need. Accepts any arguments.
   void prefetch_read(PageIndex page, uint32_t offset, uint32_t length) const;

@@ -19,6 +19,10 @@ class TcpPageTransfer final : public TransferScheduler {
   TcpPageTransfer(EventLoopGroup& loops, LenderMonitor& monitor, const PageIoSettings& settings,
                   uint32_t page_bytes, uint64_t pool_bytes);
 
+  // The next program of this incarnation continues the sequence, or fences would refuse its writes.
+  uint64_t get_write_sequence() const { return last_write_sequence_; }
+  void set_write_sequence(uint64_t sequence) { last_write_sequence_ = sequence; }
+
  private:
   class Link;
   using LinkMap =

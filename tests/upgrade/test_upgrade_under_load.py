@@ -1,0 +1,110 @@
+"""Upgrades of servers that lend and borrow, under checked load and with faults."""
+
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from faults.history_run import HistoryRun
+from faults.ledger_checks import get_borrowed_pages
+from faults.racing_fleet import RacingFleet
+from support.fleet import make_tenant
+from support.processes import wait_until
+from support.programs import upgrade_server
+from support.values import make_incompressible_value
+
+LONG_TIMEOUTS = {"lease_term": "20s", "read_timeout": "10s"}
+REMOTE_PAGE_COUNT = 24
+FAULT_COUNT = 6
+MAX_FAULT_DELAY_SECONDS = 0.15  # About as long as the command takes in a release build.
+
+
+def make_fixed_tenant(name, size="8MiB", **keys):
+    return make_tenant(name, size, floor=size, **keys)
+
+
+def borrow_pages(server):
+    server.post_reservation("shop", f"{8 + REMOTE_PAGE_COUNT}MiB", "1h")
+    wait_until(lambda: server.get_tenant_status("shop")["remote_pages"] >= REMOTE_PAGE_COUNT, "remote pages")
+
+
+def store_items(server, prefix, items):
+    """Stores as many bytes as the tenant has local memory, and adds them to `items`."""
+    client = server.connect("shop")
+    for first_index in range(0, 2000, 50):
+        keys = [f"{prefix}:{index}" for index in range(first_index, first_index + 50)]
+        batch = {key: make_incompressible_value(key, 4000) for key in keys}
+        assert client.set_many(batch) == []
+        items |= batch
+
+
+def wait_for_items(server, items):
+    """A lender's upgrade resets its borrowers' connections, so their next gets may miss.
+
+    Only a write that outruns the link may evict, and that is counted. An upgrade's loss would not be.
+    """
+    client = server.connect("shop")
+
+    def has_all_items():
+        hits = client.get_many(list(items))
+        assert all(value == items[key] for key, value in hits.items())
+        return len(hits) + server.get_tenant_status("shop")["evicted_items"] >= len(items)
+
+    wait_until(has_all_items, f"the items of {server.name}")
+    assert server.get_metric("tenant_remote_hits_total", "shop") > 0
+
+
+def test_a_server_that_lends_and_borrows_keeps_its_items_leases_and_connections(fleet):
+    borrower = fleet.add_server("borrower", make_fixed_tenant("shop", max_remote=f"{REMOTE_PAGE_COUNT}MiB"),
+                                trading=LONG_TIMEOUTS)
+    middle = fleet.add_server("middle", make_fixed_tenant("shop", max_remote=f"{REMOTE_PAGE_COUNT}MiB"),
+                              make_fixed_tenant("carts", "64MiB", max_remote="0B"),
+                              make_tenant("archive", f"{8 + REMOTE_PAGE_COUNT}MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
+    fleet.start()
+    borrow_pages(borrower)
+    fleet.add_server("lender", make_tenant("archive", "64MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
+    fleet.start()
+    borrow_pages(middle)
+    items = {borrower: {}, middle: {}}
+    leases = [get_borrowed_pages(server.get_ledger()) for server in items]
+    with HistoryRun(middle.get_tenant_config("carts")["listen"], keys=2000, clients=4, rate=4000, no_losses=True,
+                    no_ttls=True, filler_percent=0, large_value_bytes=200_000, large_value_percent=1) as history:
+        # The second round's uploads go to pages that have had writes, whose sequence numbers must continue.
+        for prefix in ("first", "second"):
+            for server in items:
+                store_items(server, prefix, items[server])
+            history.wait_for_count("hits", 500)
+            upgrade_server(middle)
+            for server in items:
+                wait_for_items(server, items[server])
+        history.wait_for_count("hits", 500)
+    assert history.get_window().counts["lost_replies"] == 0
+    assert [get_borrowed_pages(server.get_ledger()) for server in items] == leases
+    assert [server.get_metric("page_server_fenced_operations_total") for server in fleet.servers] == [0, 0, 0]
+    assert middle.get_status()["lent_pages"] > 0
+    fleet.wait_until_exact()
+
+
+def test_kills_and_pauses_during_upgrades_give_no_old_value_and_lose_no_page(tmp_path):
+    generator = random.Random(47)
+    with RacingFleet(tmp_path, lease_term_seconds=5, read_timeout="10s") as fleet, ThreadPoolExecutor() as executor:
+        fleet.start()
+        with fleet.start_clients(preload=True, clients=2) as history:
+            for index in range(FAULT_COUNT):
+                history.wait_for_count("server_memtide_remote_hits", 200)
+                pair = [generator.choice(fleet.borrowers), max(fleet.lenders, key=lambda s: s.get_status()["lent_pages"])]
+                upgraded, peer = pair if index % 2 == 0 else reversed(pair)
+                command = executor.submit(upgraded.run_command, "upgrade", expected_code=None)
+                time.sleep(generator.uniform(0, MAX_FAULT_DELAY_SECONDS))
+                victim = peer if index >= 4 else upgraded
+                if index in (0, 1, 4):
+                    with fleet.pause_server(victim):
+                        time.sleep(0.3)
+                else:
+                    victim.send_signal(signal.SIGKILL)
+                    victim.wait_for_exit()
+                command.result()
+                if not victim.is_running():
+                    fleet.start_server(victim)
+            history.wait_for_count("server_memtide_remote_hits", 200)
+        fleet.measure_recovery()
