@@ -121,6 +121,15 @@ TEST_F(ReplicationTest, AnItemIsAbsentOnceBothLendersHaveRevokedItsCopies) {
   EXPECT_EQ(add_item(0), Status::kOk);
 }
 
+TEST_F(ReplicationTest, AnAddRefillsAnItemThatIsDamagedInBothCopies) {
+  replicate_all();
+  overwrite_pages(kFirst);
+  overwrite_pages(kSecond);
+  EXPECT_EQ(count_hits(client_, 0, 1, kValueBytes), 0);
+  run_seconds(2);
+  EXPECT_EQ(add_item(0), Status::kOk);
+}
+
 TEST_F(ReplicationTest, ReadsGoToTheFasterCopy) {
   replicate_all();
   overwrite_pages(kFirst);

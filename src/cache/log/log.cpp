@@ -208,7 +208,7 @@ RemoteLocation Log::choose_remote_location(const Segment& segment, TimePoint now
     const auto get_defects = [&](uint32_t copy_index) {
       const Lender& lender = get_lender(segment.remote_copies.at(copy_index));
       return std::tuple(!lender.holds_pages(now), lender.is_silent(), lender.is_suspect(),
-                        segment.unreadable_copy_index == copy_index);
+                        segment.is_copy_unreadable(copy_index));
     };
     const std::array defects{get_defects(0), get_defects(1)};
     const bool prefers_replica =

@@ -17,6 +17,7 @@
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -66,6 +67,12 @@ struct RemoteCopy {
   LeaseGeneration generation = 0;
 };
 
+// A copy in which a read has found a record damaged or fenced.
+struct UnreadableCopy {
+  uint32_t index = 0;  // In Segment::remote_copies.
+  uint32_t record_offset = 0;
+};
+
 // A range of a metadata slot. See RecordDirectories.
 struct DirectoryLocation {
   void visit_state(auto& visit) { visit(slot, offset, max_record_count, record_count); }
@@ -96,14 +103,14 @@ struct alignas(kCacheLineBytes) Segment {
     }
   }
 
-  // For a read of copy `index` under `version` that has found it damaged or fenced. Returns true if the
-  // segment's copies have changed since, or it has another. So no item is lost while it has two copies.
-  bool report_unreadable_copy(uint32_t index, uint32_t version) const {
+  // For a read under `version` that has found a record damaged or fenced in one copy. Returns true if the
+  // segment's copies have changed since, or it has another in which that record has not failed.
+  bool report_unreadable_copy(UnreadableCopy failed, uint32_t version) const {
     const std::scoped_lock lock(mutex);
     if (copy_version != version) return true;
     if (remote_copy_count < kMaxRemoteCopyCount) return false;
-    unreadable_copy_index = index;
-    return true;
+    const std::optional<UnreadableCopy> previous = std::exchange(unreadable_copy, failed);
+    return !previous || previous->index == failed.index || previous->record_offset != failed.record_offset;
   }
 
   // A scan that is in progress or has left a list is repeated.
@@ -120,6 +127,9 @@ struct alignas(kCacheLineBytes) Segment {
           read_weight);
     visit.run_if_reading([&] { expiry_scan_time = scan_time; });
   }
+
+  // Requires the mutex.
+  bool is_copy_unreadable(uint32_t index) const { return unreadable_copy && unreadable_copy->index == index; }
 
   // Read by workers. Constant while the segment is kLocal or kRemote, or as noted.
   std::atomic<uint64_t> sequence{0};  // Never repeats, unlike the id.
@@ -140,11 +150,12 @@ struct alignas(kCacheLineBytes) Segment {
   // Increases before the slot of a copy is reused. A read that failed under an earlier version is repeated.
   std::atomic<uint32_t> copy_version{0};
 
-  // Guards the next five fields and the directory's bytes. Only the stale marks' lock is taken under it.
+  // The latest since the last census of replication, under `mutex`. Readers prefer the other copy.
+  mutable std::optional<UnreadableCopy> unreadable_copy;
+
+  // Guards the next four fields and the directory's bytes. Only the stale marks' lock is taken under it.
   alignas(kCacheLineBytes) mutable std::mutex mutex;
-  bool is_moving = false;  // To another local slot, so no expiry may change in place.
-  // In remote_copies, the one that a read has recently found damaged or fenced. Readers prefer the other.
-  mutable std::optional<uint8_t> unreadable_copy_index;
+  bool is_moving = false;         // To another local slot, so no expiry may change in place.
   mutable float read_weight = 0;  // The remote reads, which each census of replication decays.
   DirectoryLocation directory;
   // The first remote_copy_count, with a replica last. The last copy of a freed or dropped segment stays, for

@@ -120,7 +120,7 @@ RemoteItems::Outcome RemoteItems::open_read(const RecordSealer& sealer, const Se
   if (read.segment->copy_version != read.copy_version) return read.outcome.emplace(Outcome::kNotRequested);
   if (!page_read.has_succeeded && !page_read.was_fenced) return read.outcome.emplace(Outcome::kFailed);
   const uint32_t copy_index = (read.copy_index + page_read.switch_count) % kMaxRemoteCopyCount;
-  if (read.segment->report_unreadable_copy(copy_index, read.copy_version))
+  if (read.segment->report_unreadable_copy({copy_index, read.offset}, read.copy_version))
     return read.outcome.emplace(page_read.has_succeeded ? Outcome::kDamagedCopy : Outcome::kNotRequested);
   return read.outcome.emplace(page_read.has_succeeded ? Outcome::kDamaged : Outcome::kFenced);
 }

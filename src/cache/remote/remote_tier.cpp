@@ -178,7 +178,8 @@ void RemoteTier::describe_copies(SegmentId first_id, SegmentId end_id, TimePoint
     if (segment.remote_copy_count == 0 || !log_.is_live(segment)) continue;
     std::unique_lock segment_lock(segment.mutex);
     const float read_weight = std::exchange(segment.read_weight, segment.read_weight * kReadWeightDecay);
-    const bool has_unreadable_replica = std::exchange(segment.unreadable_copy_index, std::nullopt) == 1;
+    const bool has_unreadable_replica = segment.is_copy_unreadable(1) && !segment.has_unreadable_record;
+    segment.unreadable_copy.reset();
     segment_lock.unlock();
     if (has_unreadable_replica) remove_copy(segment, segment.remote_copies.back());
     const RemoteCopy first = segment.remote_copies.front();
@@ -675,7 +676,7 @@ void RemoteTier::remove_copy(Segment& segment, RemoteCopy copy, uint32_t reserve
   {
     const std::scoped_lock lock(segment.mutex);
     *std::ranges::find(segment.remote_copies, copy) = segment.remote_copies[--segment.remote_copy_count];
-    segment.unreadable_copy_index.reset();
+    segment.unreadable_copy.reset();
     ++segment.copy_version;
   }
   free_slot(copy, reserve_count);
