@@ -4,6 +4,7 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
@@ -22,7 +23,9 @@ TcpClient::TcpClient(uint16_t port) : TcpClient() {
 bool TcpClient::connect_to_port(uint16_t port) const {
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return connect(socket_.get_descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+  // A pause of the process interrupts each call on a socket that has a timeout.
+  return TEMP_FAILURE_RETRY(connect(socket_.get_descriptor(), reinterpret_cast<const sockaddr*>(&address),
+                                    sizeof(address))) == 0;
 }
 
 void TcpClient::shut_down_sending() const { shutdown(socket_.get_descriptor(), SHUT_WR); }
@@ -38,14 +41,15 @@ bool TcpClient::wait_until_acknowledged() const {
 
 bool TcpClient::wait_until_readable() const {
   char byte = 0;
-  return recv(socket_.get_descriptor(), &byte, 1, MSG_PEEK) == 1;
+  return TEMP_FAILURE_RETRY(recv(socket_.get_descriptor(), &byte, 1, MSG_PEEK)) == 1;
 }
 
 std::string TcpClient::receive_until(std::string_view suffix) const {
   std::string bytes;
   std::array<char, 65536> chunk;
   while (suffix.empty() || !bytes.ends_with(suffix)) {
-    const ssize_t received_bytes = recv(socket_.get_descriptor(), chunk.data(), chunk.size(), 0);
+    const ssize_t received_bytes =
+        TEMP_FAILURE_RETRY(recv(socket_.get_descriptor(), chunk.data(), chunk.size(), 0));
     if (received_bytes < 0 && errno == EAGAIN)
       throw std::runtime_error("receive timeout after: " + bytes.substr(0, 999));
     if (received_bytes <= 0) break;
