@@ -50,6 +50,11 @@ constexpr auto kTrackerCounters = std::to_array<CounterDefinition<uint64_t Track
     {&TrackerCounters::requests_sent, "lease_requests_sent", "Requests for pages sent."},
     {&TrackerCounters::requests_received, "lease_requests_received", "Requests for pages received."},
     {&TrackerCounters::requests_refused, "lease_requests_refused", "Requests answered with no page."},
+    {&TrackerCounters::replica_requests_received, "replica_requests_received",
+     "Requests for replica pages received."},
+    {&TrackerCounters::revoked_replica_pages, "revoked_replica_pages",
+     "Replica pages taken back for other uses."},
+    {&TrackerCounters::promoted_pages, "promoted_pages", "Replica pages sold to their holders."},
     {&TrackerCounters::reconciliations, "reconciliations", "Lease records compared after a digest mismatch."},
     {&TrackerCounters::control_messages_sent, "control_messages_sent", "Lease messages sent."},
     {&TrackerCounters::control_bytes_sent, "control_sent_bytes", "Bytes of lease messages sent."},
@@ -121,6 +126,8 @@ void add_server_metrics(MetricSet& metrics, const ServerSnapshot& snapshot) {
   metrics.add_gauge("page_bytes", "The page size.", page_bytes);
   metrics.add_gauge("pool_bytes", "The sum of the tenants' sizes.", status.total_pages * page_bytes);
   metrics.add_gauge("lent_bytes", "Memory leased to other servers.", status.lent_pages * page_bytes);
+  metrics.add_gauge("replica_bytes", "Empty memory that holds other servers' replicas.",
+                    status.replica_pages * page_bytes);
   metrics.add_gauge("idle_bytes", "Memory that could be lent at almost no loss.",
                     status.supply.idle_pages * page_bytes);
   metrics.add_gauge("draining", "1 while the server is drained.", status.is_draining ? 1 : 0);
@@ -148,6 +155,7 @@ void add_tenant_metrics(MetricSet& metrics, const TenantSnapshot& tenant, double
   add_memory("tenant_floor_bytes", "Memory that is never lent.", tenant.settings.floor_pages);
   add_memory("tenant_local_bytes", "Memory held on this server.", tenant.local_pages);
   add_memory("tenant_remote_bytes", "Memory held on other servers.", tenant.remote_pages);
+  add_memory("tenant_replica_bytes", "Memory of its replicas on other servers.", tenant.replica_pages);
   add_memory("tenant_lent_bytes", "The part of the size that other tenants hold.", count_lent_pages(tenant));
   add_memory("tenant_borrowed_bytes", "Memory held of other tenants.", count_borrowed_pages(tenant));
   add_memory("tenant_reserved_bytes", "The target of an active reservation.", tenant.reserved_pages);

@@ -80,6 +80,8 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
       {"max_remote_pages", tenant.settings.max_remote_pages},
       {"local_pages", tenant.local_pages},
       {"remote_pages", tenant.remote_pages},
+      {"replica_pages", tenant.replica_pages},
+      {"hosted_replica_pages", tenant.hosted_replica_pages},
       {"lent_pages", count_lent_pages(tenant)},
       {"borrowed_pages", count_borrowed_pages(tenant)},
       {"reserved_pages", tenant.reserved_pages},
@@ -113,6 +115,8 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
       {"misses_avoided", std::llround(latest.misses_avoided - latest.misses_added)}};
 }
 
+std::string_view format_replica_flag(bool is_replica) { return is_replica ? R"(,"replica":true)" : ""; }
+
 json describe_lease(const LeaseSnapshot& lease) {
   return {{"node", lease.peer_node}, {"tenant", lease.tenant}, {"page_count", lease.page_count}};
 }
@@ -144,11 +148,12 @@ std::string serialize_json(const json& document, int indent) {
 }
 
 uint32_t count_lent_pages(const TenantSnapshot& tenant) {
-  return subtract_saturating(tenant.settings.size_pages, tenant.local_pages);
+  return subtract_saturating(tenant.settings.size_pages, tenant.local_pages + tenant.hosted_replica_pages);
 }
 
 uint32_t count_borrowed_pages(const TenantSnapshot& tenant) {
-  return subtract_saturating(tenant.local_pages, tenant.settings.size_pages) + tenant.remote_pages;
+  return subtract_saturating(tenant.local_pages + tenant.hosted_replica_pages, tenant.settings.size_pages) +
+         tenant.remote_pages;
 }
 
 json describe_largest_wait(const json& rates_by_state) {
@@ -190,6 +195,7 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"incarnation", format_incarnation(status.node.incarnation)},
       {"version", MEMTIDE_VERSION},
       {"zone", status.node.zone},
+      {"rack", status.node.rack},
       {"mode", to_string(config.trading.mode)},
       {"member_count", status.member_count},
       {"dead_count", status.membership.dead_count},
@@ -199,6 +205,7 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"page_bytes", config.node.page_bytes},
       {"total_pages", status.total_pages},
       {"lent_pages", status.lent_pages},
+      {"replica_pages", status.replica_pages},
       {"idle_pages", status.supply.idle_pages},
       {"draining", status.is_draining},
       {"drain_initial_pages", status.drain_initial_pages},
@@ -224,17 +231,18 @@ Result<std::string> format_ledger(const LedgerSnapshot& ledger) {
   };
   const auto format_owned = [](const OwnedExtent& extent) {
     return fmt::format(
-        R"({{"first_page":{},"page_count":{},"epoch":{},"owner_node":{},"owner_incarnation":"{}","owner_tenant":{}}})",
+        R"({{"first_page":{},"page_count":{},"epoch":{},"owner_node":{},"owner_incarnation":"{}","owner_tenant":{}{}}})",
         extent.first_page, extent.page_count, extent.generation, serialize_json(extent.owner_node),
-        format_incarnation(extent.owner_incarnation), serialize_json(extent.owner_tenant));
+        format_incarnation(extent.owner_incarnation), serialize_json(extent.owner_tenant),
+        format_replica_flag(extent.is_replica));
   };
   const auto format_borrowed = [&](const BorrowedExtent& extent) {
     return fmt::format(
         R"({{"first_page":{},"page_count":{},"epoch":{},"lender_node":{},"lender_incarnation":"{}",)"
-        R"("owner_incarnation":"{}","tenant":{}}})",
+        R"("owner_incarnation":"{}","tenant":{}{}}})",
         extent.first_page, extent.page_count, extent.generation, serialize_json(extent.lender_node),
         format_incarnation(extent.lender_incarnation), format_incarnation(ledger.incarnation),
-        serialize_json(extent.tenant));
+        serialize_json(extent.tenant), format_replica_flag(extent.is_replica));
   };
   std::string text = serialize_json({{"node", ledger.node},
                                      {"incarnation", format_incarnation(ledger.incarnation)},

@@ -37,6 +37,7 @@ Result<> check_reloadable(const Config& current, const Config& next) {
   const auto changes = std::to_array<std::pair<std::string_view, bool>>({
       {"name", current.node.name != next.node.name},
       {"zone", current.node.zone != next.node.zone},
+      {"rack", current.node.rack != next.node.rack},
       {"peer_listen", current.node.peer_listen != next.node.peer_listen},
       {"admin_listen", current.node.admin_listen != next.node.admin_listen},
       {"peer_advertise", current.node.peer_advertise != next.node.peer_advertise},

@@ -21,7 +21,7 @@
 
 namespace memtide {
 
-// The longest node, tenant or zone name.
+// The longest node, tenant, zone or rack name.
 inline constexpr size_t kMaxNameBytes = 128;
 
 inline constexpr uint16_t kDefaultAdminPort = 7401;
@@ -32,6 +32,7 @@ inline constexpr uint64_t kMinBufferedBytes = 4 * kMiB;
 struct NodeConfig {
   std::string name;
   std::string zone;
+  std::string rack;  // Servers that fail together. If it is empty, this one fails by itself.
   HostPort peer_listen;
   HostPort admin_listen;
   // Where others connect. load_config derives them from the listen addresses unless they are set.
@@ -103,6 +104,7 @@ struct TenantConfig {
   uint64_t max_value_bytes = kMiB;  // At most half of size_bytes.
   Duration miss_wait{};
   bool compresses_values = true;
+  bool uses_replicas = false;
   uint64_t max_training_bytes = 64 * kMiB;  // No key: fit_to_memory lowers it.
   std::optional<Duration> idle_timeout;
   std::optional<Duration> idle_age;              // Overrides TradingConfig::idle_age.

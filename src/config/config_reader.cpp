@@ -71,6 +71,12 @@ bool do_hosts_overlap(const std::string& left, const std::string& right) {
   return normalize_host(left) == normalize_host(right) || is_wildcard(left) || is_wildcard(right);
 }
 
+Result<bool> parse_auto_or_off(std::string_view key, const std::string& text) {
+  const std::string name = absl::AsciiStrToLower(text);
+  if (name == "auto" || name == "off") return name == "auto";
+  return make_error(R"(invalid {} "{}": expected "auto" or "off")", key, text);
+}
+
 class ConfigReader {
  public:
   ConfigReader(std::string_view text, const std::filesystem::path& path, ConfigFiles files = {})
@@ -95,10 +101,11 @@ class ConfigReader {
   };
 
   void read_node(const toml::table& table) {
-    TableReader reader(file_, table, "[node]",
-                       {"name", "peer_listen", "admin_listen", "seeds", "peer_advertise", "admin_advertise",
-                        "cluster_key_file", "secondary_cluster_key_file", "worker_threads", "page_size",
-                        "zone", "log_level", "state_directory", "shutdown_timeout", "operator_key_file"});
+    TableReader reader(
+        file_, table, "[node]",
+        {"name", "peer_listen", "admin_listen", "seeds", "peer_advertise", "admin_advertise",
+         "cluster_key_file", "secondary_cluster_key_file", "worker_threads", "page_size", "zone", "rack",
+         "log_level", "state_directory", "shutdown_timeout", "operator_key_file"});
     NodeConfig& node = config_.node;
     node.name = get_host_name();
     node.peer_listen = {"127.0.0.1", kDefaultPeerPort};
@@ -108,6 +115,7 @@ class ConfigReader {
     node.worker_threads = std::min(kCpuCount, kMaxDefaultWorkerThreads);
     reader.read_value("name", node.name, parse_name);
     reader.read_value("zone", node.zone, parse_name);
+    reader.read_value("rack", node.rack, parse_name);
     reader.read_value("worker_threads", node.worker_threads,
                       restrict_range(parse_number<uint32_t>, "1", "256"));
     reader.read_value("page_size", node.page_bytes, parse_page_size);
@@ -180,6 +188,7 @@ class ConfigReader {
                         "idle_timeout",
                         "miss_wait",
                         "compression",
+                        "replicas",
                         "idle_age",
                         "max_client_bandwidth",
                         "tls_certificate_file",
@@ -210,6 +219,8 @@ class ConfigReader {
     reader.read_value("max_client_bandwidth", tenant.max_client_bandwidth,
                       restrict_range(parse_rate, "16KiB/s", "1TiB/s"));
     reader.read_value("compression", tenant.compresses_values, parse_compression);
+    reader.read_value("replicas", tenant.uses_replicas,
+                      [](const std::string& text) { return parse_auto_or_off("replicas", text); });
     read_unix_socket(reader, tenant);
     read_tenant_access(reader, tenant);
   }
@@ -336,11 +347,7 @@ Result<TradingMode> parse_trading_mode(const std::string& text) {
   return make_error(R"(invalid mode "{}": expected "fleet", "local" or "off")", text);
 }
 
-Result<bool> parse_compression(const std::string& text) {
-  const std::string name = absl::AsciiStrToLower(text);
-  if (name == "auto" || name == "off") return name == "auto";
-  return make_error(R"(invalid compression "{}": expected "auto" or "off")", text);
-}
+Result<bool> parse_compression(const std::string& text) { return parse_auto_or_off("compression", text); }
 
 Result<Config> parse_config(std::string_view text, const std::filesystem::path& path) {
   return ConfigReader(text, path).read_config();

@@ -46,6 +46,7 @@ toml::table to_table(const NodeConfig& node) {
                     {"shutdown_timeout", format_exact_duration(node.shutdown_timeout)},
                     {"log_level", node.log_level}};
   if (!node.zone.empty()) table.insert("zone", node.zone);
+  if (!node.rack.empty()) table.insert("rack", node.rack);
   if (node.peer_advertise.port != 0) table.insert("peer_advertise", to_string(node.peer_advertise));
   if (node.admin_advertise.port != 0) table.insert("admin_advertise", to_string(node.admin_advertise));
   insert_path(table, "state_directory", node.state_directory);
@@ -75,6 +76,7 @@ toml::table to_table(const TenantConfig& tenant) {
                     {"max_value_size", format_exact_size(tenant.max_value_bytes)},
                     {"miss_wait", format_exact_duration(tenant.miss_wait)},
                     {"compression", tenant.compresses_values ? "auto" : "off"},
+                    {"replicas", tenant.uses_replicas ? "auto" : "off"},
                     {"max_connections", tenant.max_connections},
                     {"max_buffered", format_exact_size(tenant.max_buffered_bytes)}};
   if (tenant.max_remote_bytes) table.insert("max_remote", format_exact_size(*tenant.max_remote_bytes));

@@ -242,6 +242,8 @@ TEST_F(ConfigTest, ATrainingTakesOnlyWhatItCanUseFromTheMetadataBudget) {
   const MemoryLimits limits{.cgroup_bytes = (50 + 25 + 4 + 32) * kMiB};
   EXPECT_EQ(fit_to_memory(config, limits).value().max_metadata_bytes, (32 - 3) * kMiB / 2);
   config.tenants[0].compresses_values = false;
+  config.tenants[0].uses_replicas = !config.tenants[0].uses_replicas;
+  config.node.rack = "r17";
   EXPECT_EQ(fit_to_memory(config, limits).value().max_metadata_bytes, 16 * kMiB);
 }
 

@@ -91,7 +91,7 @@ TEST_F(MarketPolicyTest, SaleTakesMemoryFromAScan) {
 
 TEST_F(MarketPolicyTest, SurgingDonorRecallsItsShareAndTheBorrowerMoves) {
   start_donors(6);
-  shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(110));
+  shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(190));
   fleet_.run_for(15s);
   TestTenant& donor = **std::ranges::min_element(donors_, {}, &TestTenant::get_local_pages);
   ASSERT_LT(donor.get_local_pages(), kTestTenantPages - 20);
@@ -105,7 +105,7 @@ TEST_F(MarketPolicyTest, SurgingDonorRecallsItsShareAndTheBorrowerMoves) {
 
 TEST_F(MarketPolicyTest, OwnerGetsItsShareAheadOfItsFill) {
   start_donors(6);
-  shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(200));
+  shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(320));
   fleet_.run_for(15s);
   shop_.set_traffic(kSaleGetsPerSecond, make_uniform_keys(10));
   fleet_.run_for(2s);

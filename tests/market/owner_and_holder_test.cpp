@@ -21,7 +21,7 @@ TEST_P(SlowHolderTest, NeitherLosesItemsWhileMemoryIsIdle) {
   holder.start_writes(kTestTenantPages + 32, 4s);
   fleet.run_for(8s);
   ASSERT_LT(owner.get_local_pages(), kTestTenantPages / 2);
-  for (size_t server = 2; server < 5; ++server) fleet.add_empty_tenant(server);
+  for (size_t server = 2; server < 14; ++server) fleet.add_empty_tenant(server);
   fleet.run_for(3s);
 
   owner.start_writes(44, 2200ms);
@@ -64,14 +64,14 @@ double measure_purchases_in_drain(Duration notice) {
   holder.start_writes(kTestTenantPages + 20, 4s);
   fleet.run_for(8s);
   const double remote_pages = holder.get_remote_pages();
-  for (size_t server = 2; server < 5; ++server) fleet.add_empty_tenant(server);
+  for (size_t server = 2; server < 14; ++server) fleet.add_empty_tenant(server);
   fleet.run_for(3s);
 
   const uint64_t moved_pages = fleet.count_moved_pages();
-  for (size_t server = 2; server < 5; ++server) fleet.set_paused(server, true);
+  for (size_t server = 2; server < 14; ++server) fleet.set_paused(server, true);
   fleet.run_step(1, [=](Tracker& tracker, TimePoint now) { tracker.start_drain(notice, now); });
   fleet.run_for(500ms);
-  for (size_t server = 2; server < 5; ++server) fleet.set_paused(server, false);
+  for (size_t server = 2; server < 14; ++server) fleet.set_paused(server, false);
   fleet.run_for(3s);
   EXPECT_EQ(fleet.get_status(1).lent_pages, 0);
   EXPECT_EQ(holder.get_evicted_pages(), 0);

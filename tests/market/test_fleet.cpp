@@ -88,7 +88,9 @@ TenantReport TestTenant::serve_requests(const sim::ServerProcess::Tenant& tenant
   usage_.local_overhead_pages = usage_.remote_overhead_pages = kOverheadPages;
   usage_.item_count = items_.size();
   usage_.live_bytes = items_.size() * kItemBytes;
-  return make_tenant_report(estimator_, counters_, usage_, kPageLimit, idle_age, now);
+  TenantReport report = make_tenant_report(estimator_, counters_, usage_, kPageLimit, idle_age, now);
+  if (uses_replicas_) pages.get_replicas().add_to_report(report);
+  return report;
 }
 
 double TestTenant::get_miss_ratio() const {
@@ -159,7 +161,8 @@ TestTenant& TestFleet::add_donor(size_t server_index) {
 
 void TestFleet::run_for(Duration duration) {
   while (fleet_.get_server_count() < servers_.size()) {
-    fleet_.start_server(fleet_.add_server({.settings = servers_[fleet_.get_server_count()]}));
+    const size_t server = fleet_.get_server_count();
+    fleet_.start_server(fleet_.add_server({.settings = servers_[server], .rack = racks_[server]}));
   }
   for (Duration elapsed{}; elapsed < duration; elapsed += kReportInterval) {
     fleet_.get_events().run_for(kReportInterval);

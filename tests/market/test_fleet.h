@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -34,6 +35,8 @@ class TestTenant {
   // Stores `page_count` pages of new keys, which no miss precedes, within `duration`.
   void start_writes(uint32_t page_count, Duration duration);
   void set_min_local_pages(uint32_t page_count) { usage_.min_local_pages = page_count; }
+  // From now on, the reports ask for a replica of each remote page.
+  void enable_replicas() { uses_replicas_ = true; }
   // From now on, remote pages take no items, and the reports say so while it has any.
   void block_uploads() { are_uploads_blocked_ = true; }
   // From now on, the writes of start_writes wait up to `timeout` for a page while the policy expects one.
@@ -80,6 +83,7 @@ class TestTenant {
   uint64_t max_write_count_ = 0;
   uint64_t dropped_page_count_ = 0;
   bool are_uploads_blocked_ = false;
+  bool uses_replicas_ = false;
   Duration write_timeout_{};
   Duration write_wait_{};  // Since its page count last rose.
   Duration total_write_wait_{};
@@ -98,6 +102,7 @@ class TestFleet {
   TestTenant& add_empty_tenant(size_t server_index);
   // Adds a tenant that reads a quarter of its size.
   TestTenant& add_donor(size_t server_index);
+  void set_rack(size_t server_index, std::string rack) { racks_[server_index] = std::move(rack); }
   void run_for(Duration duration);
   void reserve_pages(const TestTenant& tenant, uint32_t page_count);
   void reload_tenant(const TestTenant& tenant, const std::function<void(TenantSettings&)>& change);
@@ -127,6 +132,7 @@ class TestFleet {
   Duration idle_age_;
   sim::Fleet fleet_;
   std::vector<TrackerSettings> servers_;
+  std::map<size_t, std::string> racks_;
   std::vector<std::unique_ptr<TestTenant>> tenants_;  // A tenant's name is its index.
 };
 

@@ -14,10 +14,11 @@ constexpr size_t kRateWindowSamples = 5;
 
 // The pages that affect the miss ratio. Borrowed pages that are still empty avoid no misses.
 uint32_t count_effective_pages(const TenantSnapshot& tenant, const CacheUsage& usage) {
-  const uint32_t held_pages = tenant.local_pages + tenant.remote_pages;
+  const uint32_t held_pages = tenant.local_pages + tenant.hosted_replica_pages + tenant.remote_pages;
   if (held_pages <= tenant.settings.size_pages) return held_pages;
   return held_pages -
-         std::min(held_pages - tenant.settings.size_pages, usage.free_local_pages + usage.free_remote_pages);
+         std::min(held_pages - tenant.settings.size_pages,
+                  usage.free_local_pages + tenant.hosted_replica_pages + usage.free_remote_pages);
 }
 
 template <typename Snapshot>

@@ -2,6 +2,7 @@
 // before the next: a page is fenced before a tenant gets it, and dropped before that is acknowledged.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <variant>
@@ -20,6 +21,10 @@ struct LeasedPage {
 };
 
 using PagesByLender = std::map<Incarnation, std::vector<LeasedPage>>;
+
+// Cache::list_replica_pages. The only query that the tracker makes: a recall must not wait for a report.
+using ReplicaLister =
+    std::function<PagesByLender(TenantId tenant, Incarnation first_lender, uint32_t max_page_count)>;
 
 namespace effect {
 
@@ -89,6 +94,22 @@ struct CancelRemoteRelease {
   Incarnation lender = 0;
   uint32_t page_count = 0;
 };
+struct AddReplicaPages {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  std::vector<LeasedPage> pages;
+};
+struct PromoteReplicaPages {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  std::vector<LeasedPage> pages;
+};
+// Cache::release_replica_pages for those beyond `max_page_count`. It may be repeated.
+struct LimitReplicaPages {
+  TenantId tenant = kNoTenant;
+  uint32_t max_page_count = 0;
+};
+// Of either kind.
 struct DropRemotePages {
   TenantId tenant = kNoTenant;
   Incarnation lender = 0;
@@ -96,11 +117,12 @@ struct DropRemotePages {
   Cause cause = Cause::kLenderLost;
 };
 
-// Lender::set_lease_deadline. Creates the Lender if there is none. Precedes its first AddRemotePages.
+// Lender::set_lease_deadline. Creates the Lender if there is none. Precedes its first pages.
 struct SetLeaseDeadline {
   Incarnation lender = 0;
   std::string address;
   TimePoint deadline;
+  std::string rack;
 };
 // All pages at `lender` have been dropped. Set its deadline to TimePoint::min() and destroy the Lender.
 struct RemoveLender {
@@ -142,6 +164,7 @@ using Effect =
                  effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::SetTargetPageCount,
                  effect::ExpediteLocalPages, effect::SetAwaitsLentPages, effect::AddRemotePages,
                  effect::ReleaseRemotePages, effect::CancelRemoteRelease, effect::DropRemotePages,
+                 effect::AddReplicaPages, effect::PromoteReplicaPages, effect::LimitReplicaPages,
                  effect::SetLeaseDeadline, effect::RemoveLender, effect::MeasureTransferRate,
                  effect::ListColdPages, effect::ExposePages, effect::FencePages, effect::Log>;
 

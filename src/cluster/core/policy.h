@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cluster/core/effects.h"
 #include "cluster/core/tracker_types.h"
 
 namespace memtide {
@@ -25,7 +26,7 @@ inline constexpr size_t kMaxBidBytes = 4096;
 // A request waits for the pages of a cheaper lease, so the notice of that recall is limited.
 inline constexpr Duration kMaxPreemptionNotice = std::chrono::seconds(1);
 
-// A local tenant.
+// A local tenant. Its empty pages that hold replicas count as local ones, so no price depends on replicas.
 struct TenantState {
   void visit_state(auto& visit) {
     visit(id, settings, local_pages, incoming_pages, arriving_pages, recall_delay, overdue_pages,
@@ -88,6 +89,19 @@ struct BorrowedLease {
   Supply lender_supply;  // From the latest renewal.
 };
 
+// The replica pages that one local tenant leases or has requested at one lender.
+struct ReplicaLease {
+  TenantId tenant = kNoTenant;
+  Incarnation lender = 0;
+  uint32_t page_count = 0;
+  uint32_t requested_pages = 0;
+  bool has_open_request = false;  // For other pages, so that no promotion can be requested yet.
+  Supply lender_supply;
+};
+
+// Equal for servers that fail together.
+using RackId = uint64_t;
+
 // A gossiped supply of a live member with the same zone and page size.
 struct Offer {
   void visit_state(auto& visit) { visit(lender, supply, time); }
@@ -138,6 +152,7 @@ struct RequestOutcome {
   bool has_timed_out = false;  // `lender_supply` and `quote` are then empty.
   Supply lender_supply;
   std::string quote;
+  bool is_promotion = false;
 };
 
 // The mechanism's state. Lists are copies, in a deterministic order, and cost nothing per page.
@@ -157,6 +172,11 @@ class MarketView {
   virtual std::vector<TenantState> get_tenants() const = 0;
   virtual std::vector<LentLease> get_lent_leases() const = 0;
   virtual std::vector<BorrowedLease> get_borrowed_leases() const = 0;
+  virtual std::vector<ReplicaLease> get_replica_leases() const = 0;
+  // As ReplicaLister, without the lenders that are slow or unreachable.
+  virtual PagesByLender list_replica_pages(TenantId tenant, Incarnation first_lender,
+                                           uint32_t max_page_count) const = 0;
+  virtual RackId get_rack(Incarnation server) const = 0;
   // A random sample of the fleet's recent offers: at most 32, renewed twice a second. Up to 24 of them are
   // reserved for offers with idle pages, so that a few idle servers in a large fleet are still found.
   virtual std::vector<Offer> get_offers() const = 0;
@@ -189,6 +209,18 @@ class Market : public MarketView {
   // Vacates and returns pages. The lender gives them to its tenants that are furthest below their size.
   virtual uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                                 const TradeReason& reason) = 0;
+
+  // Other servers' replicas may use most of the tenant's local pages beyond `page_count`, which are empty.
+  virtual void set_replica_floor(TenantId tenant, uint32_t page_count) = 0;
+  // Has no RequestOutcome. It is refused during the backoff that follows a refusal or a revocation.
+  virtual uint32_t request_replica_pages(TenantId tenant, Incarnation lender, uint32_t page_count) = 0;
+  // Like request_pages, for the tenant's replica `pages` at `lender`. The granted ones replace pages under
+  // notice at `first_lender`, unless that is 0.
+  virtual uint32_t promote_replica_pages(TenantId tenant, Incarnation lender,
+                                         std::span<const LeasedPage> pages, Incarnation first_lender,
+                                         std::string bid, const TradeReason& reason) = 0;
+  // Drops and returns all of the tenant's replica pages at `lender`.
+  virtual void end_replica_lease(TenantId tenant, Incarnation lender) = 0;
 };
 
 class MarketPolicy {

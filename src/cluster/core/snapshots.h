@@ -17,7 +17,9 @@ struct TenantSnapshot {
   uint32_t reserved_pages = 0;  // Of an active reservation.
   Duration reservation_remaining{};
   TenantPrices prices;
-  uint64_t unreplaced_pages = 0;  // Cumulative, as in TrackerCounters.
+  uint64_t unreplaced_pages = 0;      // Cumulative, as in TrackerCounters.
+  uint32_t replica_pages = 0;         // At other servers, besides `remote_pages`.
+  uint32_t hosted_replica_pages = 0;  // Its empty pages that hold replicas, besides `local_pages`.
 };
 
 // The pages that one tenant leases at one server.
@@ -47,7 +49,7 @@ struct TrackerCounters {
     visit(transferred_pages, granted_pages, recalled_pages, expired_pages, borrowed_pages, returned_pages,
           lost_pages, unreplaced_pages, requests_sent, requests_received, requests_refused, reconciliations,
           control_messages_sent, control_bytes_sent, gossip_messages_sent, gossip_bytes_sent,
-          invalid_messages);
+          invalid_messages, replica_requests_received, revoked_replica_pages, promoted_pages);
   }
 
   uint64_t transferred_pages = 0;  // Between local tenants.
@@ -67,6 +69,10 @@ struct TrackerCounters {
   uint64_t gossip_messages_sent = 0;
   uint64_t gossip_bytes_sent = 0;
   uint64_t invalid_messages = 0;
+  // These three are a lender's. The counts of requests and pages above exclude replicas.
+  uint64_t replica_requests_received = 0;
+  uint64_t revoked_replica_pages = 0;
+  uint64_t promoted_pages = 0;  // Included in `granted_pages`.
 };
 
 // What a server knows to be missing from its fleet, or wrong with it.
@@ -86,6 +92,7 @@ struct StatusSnapshot {
   MembershipStatus membership;
   uint32_t total_pages = 0;
   uint32_t lent_pages = 0;
+  uint32_t replica_pages = 0;      // Leased for replicas, besides `lent_pages`.
   uint32_t quarantined_pages = 0;  // Fenced, and their borrower has not confirmed that it has dropped them.
   bool is_reloading = false;       // Pages are still moving to satisfy the latest settings.
   bool is_draining = false;        // The drain is complete when `lent_pages` is 0.
@@ -105,6 +112,7 @@ struct OwnedExtent {
   std::string owner_node;
   Incarnation owner_incarnation = 0;
   std::string owner_tenant;
+  bool is_replica = false;
 };
 
 struct BorrowedExtent {
@@ -114,6 +122,7 @@ struct BorrowedExtent {
   PageIndex first_page = 0;
   uint32_t page_count = 0;
   LeaseGeneration generation = 0;
+  bool is_replica = false;
 };
 
 struct LedgerSnapshot {

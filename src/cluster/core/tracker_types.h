@@ -21,13 +21,15 @@ inline constexpr Duration kDrainStallTimeout = std::chrono::minutes(1);
 // Upper bounds of what the tracker sends and accepts.
 inline constexpr size_t kMaxControlMessageBytes = 8 * kMiB;
 inline constexpr size_t kMaxGossipBytes = 1350;   // 1,500 less IPv6, UDP and 100 bytes of authentication.
-inline constexpr size_t kMaxIdentityBytes = 560;  // Name, zone and both addresses of a server together.
+inline constexpr size_t kMaxIdentityBytes = 560;  // Name, zone, rack and both addresses of a server together.
 inline constexpr size_t kMaxSummaryBytes = 160;   // Of the encoded tenant names in a ServerSummary.
 inline constexpr size_t kMaxSummaryHashes = 32;
 
 // One incarnation of a server. Addresses are "host:port".
 struct NodeIdentity {
-  void visit_state(auto& visit) { visit(incarnation, name, peer_address, admin_address, zone, page_bytes); }
+  void visit_state(auto& visit) {
+    visit(incarnation, name, peer_address, admin_address, zone, page_bytes, rack);
+  }
 
   Incarnation incarnation = 0;
   std::string name;
@@ -35,6 +37,7 @@ struct NodeIdentity {
   std::string admin_address;
   std::string zone;
   uint32_t page_bytes = 0;
+  std::string rack;  // Servers that fail together. If it is empty, this one fails by itself.
 };
 
 // What the fleet knows of a server's configuration, so that it can say what was lost with the server.
@@ -55,7 +58,9 @@ struct TenantSettings {
   // after the crash of a lender.
   bool is_pinned() const { return floor_pages >= size_pages && max_remote_pages == 0; }
 
-  void visit_state(auto& visit) { visit(name, size_pages, floor_pages, max_remote_pages, weight, idle_age); }
+  void visit_state(auto& visit) {
+    visit(name, size_pages, floor_pages, max_remote_pages, weight, idle_age, uses_replicas);
+  }
 
   std::string name;  // Identifies the tenant across reloads.
   uint32_t size_pages = 0;
@@ -63,6 +68,7 @@ struct TenantSettings {
   uint32_t max_remote_pages = kUnlimitedPages;
   double weight = 1.0;
   Duration idle_age = kDefaultIdleAge;
+  bool uses_replicas = true;
 };
 
 // Everything that a reload can change.
@@ -75,12 +81,13 @@ struct TrackerSettings {
 
 // What a server advertises by gossip. Prices are weighted hits per second per page.
 struct Supply {
-  void visit_state(auto& visit) { visit(idle_pages, lendable_pages, price, refill_misses); }
+  void visit_state(auto& visit) { visit(idle_pages, lendable_pages, price, refill_misses, replica_pages); }
 
   uint32_t idle_pages = 0;      // Lendable at almost no loss. Gossip spreads these offers first.
   uint32_t lendable_pages = 0;  // Lendable to a high enough bid, including `idle_pages`.
   float price = 0;              // Of the cheapest lendable page.
   float refill_misses = 0;      // The one-off cost of taking that page, in weighted misses.
+  uint32_t replica_pages = 0;   // Those of `idle_pages` that a request for replicas can get.
 };
 
 // Why pages move, for operators.

@@ -48,6 +48,7 @@ bool is_heartbeat_valid(const wire::Heartbeat& heartbeat) {
          std::ranges::all_of(heartbeat.inventory(), is_valid) &&
          std::ranges::all_of(heartbeat.empty_pages(), is_valid) &&
          std::ranges::all_of(heartbeat.cold_pages(), is_valid) &&
+         std::ranges::all_of(heartbeat.requests(), is_valid, &wire::Request::promoted_pages) &&
          std::ranges::all_of(heartbeat.bids(), is_bid_valid) &&
          std::ranges::all_of(heartbeat.requests(), is_bid_valid);
 }
@@ -58,6 +59,8 @@ bool is_renewal_valid(const wire::Renewal& renewal) {
          std::ranges::all_of(renewal.changes(), [&](const wire::Change& change) {
            return are_extents_valid(change.grant().pages(), page_budget) &&
                   are_extents_valid(change.recall(), page_budget) &&
+                  are_extents_valid(change.replica_grant().pages(), page_budget) &&
+                  are_extents_valid(change.promotion().pages(), page_budget) &&
                   static_cast<size_t>(change.notice().steps_size()) <= kMaxNoticeSteps;
          });
 }
@@ -68,7 +71,7 @@ uint32_t hash_tenant_name(std::string_view name) { return static_cast<uint32_t>(
 
 bool is_member_valid(const wire::Member& member) {
   const size_t identity_bytes = member.peer_address().size() + member.admin_address().size() +
-                                member.name().size() + member.zone().size();
+                                member.name().size() + member.zone().size() + member.rack().size();
   size_t summary_bytes = 0;
   for (const std::string& name : member.tenant_names()) summary_bytes += get_encoded_name_bytes(name);
   return member.incarnation() != 0 && summary_bytes <= kMaxSummaryBytes &&
@@ -98,10 +101,10 @@ Result<wire::Gossip> parse_gossip(std::string_view bytes) {
 }
 
 Result<> validate_identity(const NodeIdentity& node) {
-  const size_t identity_bytes =
-      node.peer_address.size() + node.admin_address.size() + node.name.size() + node.zone.size();
+  const size_t identity_bytes = node.peer_address.size() + node.admin_address.size() + node.name.size() +
+                                node.zone.size() + node.rack.size();
   if (identity_bytes > kMaxIdentityBytes) {
-    return make_error("the node's name, zone and addresses have {} bytes together, and the limit is {}",
+    return make_error("the node's name, zone, rack and addresses have {} bytes together, and the limit is {}",
                       identity_bytes, kMaxIdentityBytes);
   }
   return {};
@@ -149,6 +152,7 @@ wire::Supply encode_supply(const Supply& supply) {
   encoded.set_lendable_pages(supply.lendable_pages);
   encoded.set_price(supply.price);
   encoded.set_refill_misses(supply.refill_misses);
+  encoded.set_replica_pages(supply.replica_pages);
   return encoded;
 }
 
@@ -160,7 +164,8 @@ Supply decode_supply(const wire::Supply& supply) {
   return {.idle_pages = supply.idle_pages(),
           .lendable_pages = supply.lendable_pages(),
           .price = supply.price(),
-          .refill_misses = supply.refill_misses()};
+          .refill_misses = supply.refill_misses(),
+          .replica_pages = supply.replica_pages()};
 }
 
 uint32_t to_wire_milliseconds(Duration duration) {

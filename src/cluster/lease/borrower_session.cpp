@@ -75,7 +75,7 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
     apply_change(renewal.changes(static_cast<int>(applied_sequence_++ - preceding_sequence)));
   }
   retransmit_requests(send_time);
-  if (!is_confirmed_ && !holdings_.empty()) {
+  if (!is_confirmed_ && (!holdings_.empty() || !replicas_.empty())) {
     is_confirmed_ = true;
     heartbeat_time_ = context_.now;
   }
@@ -118,8 +118,10 @@ void BorrowerSession::extend_deadline(const wire::Renewal& renewal) {
     }
   }
   // The caches stop using the pages at the deadline, even if the next tick is late.
-  context_.emit_effect(effect::SetLeaseDeadline{
-      .lender = lender_.incarnation, .address = lender_.peer_address, .deadline = deadline_});
+  context_.emit_effect(effect::SetLeaseDeadline{.lender = lender_.incarnation,
+                                                .address = lender_.peer_address,
+                                                .deadline = deadline_,
+                                                .rack = lender_.rack});
 }
 
 void BorrowerSession::apply_change(const wire::Change& change) {
@@ -127,34 +129,33 @@ void BorrowerSession::apply_change(const wire::Change& change) {
     case wire::Change::kGrant:
       apply_grant(change.grant());
       break;
+    case wire::Change::kReplicaGrant:
+      apply_replica_grant(change.replica_grant());
+      break;
+    case wire::Change::kPromotion:
+      apply_promotion(change.promotion());
+      break;
     case wire::Change::kRecall:
-      drop_pages(change.recall().tenant(), decode_extents(change.recall()), Cause::kRecalled, "recalled");
-      heartbeat_time_ = context_.now;  // The acknowledgement ends the quarantine.
-      request_cold_pages(change.recall().tenant());
+      apply_recall(change.recall());
       break;
     case wire::Change::kNotice:
       apply_notice(change.notice());
       break;
-    case wire::Change::kOutcome: {
-      const auto request = std::ranges::find(requests_, change.outcome().request_id(),
-                                             [](const auto& entry) { return entry.second.id; });
-      if (request != requests_.end()) {
-        finish_request(request->first, &change.outcome());
-      }
+    case wire::Change::kOutcome:
+      apply_outcome(change.outcome());
       break;
-    }
     case wire::Change::KIND_NOT_SET:
       break;
   }
 }
 
-void BorrowerSession::apply_grant(const wire::Grant& grant) {
-  const TenantId tenant = grant.pages().tenant();
-  const uint32_t allowance = callbacks_.get_page_allowance(tenant);
+std::vector<LeasedPage> BorrowerSession::accept_pages(std::map<TenantId, Holding>& holdings,
+                                                      const wire::Extents& pages, uint32_t allowance) {
+  const TenantId tenant = pages.tenant();
   std::vector<LeasedPage> accepted;
   std::vector<LeasedPage> refused;
-  for (const LeasedPage& page : decode_extents(grant.pages())) {
-    if (accepted.size() < allowance && holdings_[tenant].pages.emplace(page.page, page.generation).second) {
+  for (const LeasedPage& page : decode_extents(pages)) {
+    if (accepted.size() < allowance && holdings[tenant].pages.emplace(page.page, page.generation).second) {
       digest_ += hash_leased_page(tenant, page);
       accepted.push_back(page);
     } else {
@@ -162,26 +163,92 @@ void BorrowerSession::apply_grant(const wire::Grant& grant) {
     }
   }
   return_pages(tenant, std::move(refused));
+  return accepted;
+}
+
+const BorrowerSession::OpenRequest* BorrowerSession::record_grant(const wire::Grant& grant,
+                                                                  uint32_t page_count) {
+  Holding& holding = holdings_.at(grant.pages().tenant());
+  holding.notice_steps.clear();
+  holding.final_keep_pages = kUnlimitedPages;
+  holding.empty_pages.clear();
+  holding.is_leaving = is_leaving();
+  holding.last_grant_time = context_.now;
+  context_.counters.borrowed_pages += page_count;
+  const auto request = requests_.find(grant.pages().tenant());
+  if (request == requests_.end() || request->second.id != grant.request_id()) return nullptr;
+  request->second.granted_pages += page_count;
+  return &request->second;
+}
+
+void BorrowerSession::apply_grant(const wire::Grant& grant) {
+  const TenantId tenant = grant.pages().tenant();
+  std::vector<LeasedPage> accepted =
+      accept_pages(holdings_, grant.pages(), callbacks_.get_page_allowance(tenant));
   if (accepted.empty()) {
     return;
   }
   const uint32_t page_count = accepted.size();
-  holdings_[tenant].notice_steps.clear();
-  holdings_[tenant].final_keep_pages = kUnlimitedPages;
-  holdings_[tenant].empty_pages.clear();
-  holdings_[tenant].is_leaving = is_leaving();
-  holdings_[tenant].last_grant_time = context_.now;
-  if (const auto request = requests_.find(tenant);
-      request != requests_.end() && request->second.id == grant.request_id()) {
-    request->second.granted_pages += page_count;
-  }
-  context_.counters.borrowed_pages += page_count;
+  record_grant(grant, page_count);
   context_.emit_effect(effect::AddRemotePages{
       .tenant = tenant,
       .lender = lender_.incarnation,
       .pages = std::move(accepted),
       .replacement_count = std::min(page_count, callbacks_.count_pending_recall_pages(tenant))});
-  callbacks_.report_gain(tenant, page_count);
+  callbacks_.report_gain(tenant, page_count, 0);
+}
+
+void BorrowerSession::apply_replica_grant(const wire::Grant& grant) {
+  const TenantId tenant = grant.pages().tenant();
+  std::vector<LeasedPage> accepted =
+      accept_pages(replicas_, grant.pages(), callbacks_.get_replica_allowance(tenant));
+  if (accepted.empty()) return;
+  if (const auto request = replica_requests_.find(tenant); request != replica_requests_.end()) {
+    request->second.granted_pages += accepted.size();
+  }
+  context_.emit_effect(
+      effect::AddReplicaPages{.tenant = tenant, .lender = lender_.incarnation, .pages = std::move(accepted)});
+}
+
+// A page that has been returned meanwhile is not among the replicas, and the lender takes it back either way.
+void BorrowerSession::apply_promotion(const wire::Grant& promotion) {
+  const TenantId tenant = promotion.pages().tenant();
+  const std::vector<LeasedPage> pages = decode_extents(promotion.pages());
+  const size_t allowed_count = std::min<size_t>(pages.size(), callbacks_.get_page_allowance(tenant));
+  return_pages(tenant, drop_replica_pages(tenant, std::span(pages).subspan(allowed_count), Cause::kRecalled));
+  std::vector<LeasedPage> promoted = remove_pages(replicas_, tenant, pages);
+  promoted = accept_pages(holdings_, encode_extents(tenant, std::move(promoted)), kUnlimitedPages);
+  if (promoted.empty()) return;
+  const uint32_t page_count = promoted.size();
+  const OpenRequest* request = record_grant(promotion, page_count);
+  context_.emit_effect(effect::PromoteReplicaPages{
+      .tenant = tenant, .lender = lender_.incarnation, .pages = std::move(promoted)});
+  // The replicas of lost pages are full, so they can replace no others.
+  if (request != nullptr && request->first_lender.value_or(0) != 0)
+    callbacks_.report_gain(tenant, page_count, request->first_lender.value_or(0));
+}
+
+void BorrowerSession::apply_recall(const wire::Extents& recall) {
+  const TenantId tenant = recall.tenant();
+  const std::vector<LeasedPage> pages = decode_extents(recall);
+  heartbeat_time_ = context_.now;  // The acknowledgement ends the quarantine.
+  if (!drop_replica_pages(tenant, pages, Cause::kRecalled).empty()) {
+    callbacks_.report_replica_outcome(false);
+  }
+  if (!drop_pages(tenant, pages, Cause::kRecalled, "recalled").empty()) request_cold_pages(tenant);
+}
+
+void BorrowerSession::apply_outcome(const wire::Outcome& outcome) {
+  const auto get_request_id = [](const auto& entry) { return entry.second.id; };
+  if (const auto request = std::ranges::find(requests_, outcome.request_id(), get_request_id);
+      request != requests_.end()) {
+    finish_request(request->first, &outcome);
+  }
+  if (const auto request = std::ranges::find(replica_requests_, outcome.request_id(), get_request_id);
+      request != replica_requests_.end()) {
+    callbacks_.report_replica_outcome(request->second.granted_pages > 0);
+    replica_requests_.erase(request);
+  }
 }
 
 void BorrowerSession::apply_notice(const wire::Notice& notice) {
@@ -280,25 +347,52 @@ void BorrowerSession::measure_transfer_rate() {
   }
 }
 
-void BorrowerSession::request_pages(TenantId tenant, uint32_t page_count, std::string bid,
-                                    const TradeReason& reason) {
+wire::Request& BorrowerSession::add_request(TenantId tenant, uint32_t page_count) {
   wire::Request& request = *heartbeat_.add_requests();
   request.set_id(++last_request_id_);
   request.set_tenant(tenant);
   request.set_tenant_name(pool_.get_tenant_name(tenant));
   request.set_page_count(page_count);
-  request.set_bid(std::move(bid));
   request.set_zone(context_.node.zone);
   request.set_page_bytes(context_.node.page_bytes);
   request.set_worker_count(context_.worker_count);
+  heartbeat_time_ = context_.now;
+  return request;
+}
+
+void BorrowerSession::request_pages(TenantId tenant, uint32_t page_count, std::string bid,
+                                    const TradeReason& reason) {
+  wire::Request& request = add_request(tenant, page_count);
+  request.set_bid(std::move(bid));
   requests_[tenant] = {.id = last_request_id_,
                        .page_count = page_count,
                        .send_time = context_.now,
                        .reason = reason,
                        .unconfirmed = request,
                        .transmission_time = context_.now};
-  heartbeat_time_ = context_.now;
   ++context_.counters.requests_sent;
+}
+
+void BorrowerSession::request_promotion(TenantId tenant, std::span<const LeasedPage> pages,
+                                        Incarnation first_lender, std::string bid,
+                                        const TradeReason& reason) {
+  request_pages(tenant, pages.size(), std::move(bid), reason);
+  wire::Request& request = *heartbeat_.mutable_requests()->rbegin();
+  *request.mutable_promoted_pages() = encode_ordered_extents(tenant, pages);
+  requests_.at(tenant).unconfirmed = request;
+  requests_.at(tenant).first_lender = first_lender;
+}
+
+void BorrowerSession::request_replica_pages(TenantId tenant, uint32_t page_count) {
+  add_request(tenant, page_count).set_is_for_replicas(true);
+  replica_requests_[tenant] = {
+      .id = last_request_id_, .page_count = page_count, .deadline = context_.now + kRequestTimeout};
+}
+
+void BorrowerSession::end_replica_lease(TenantId tenant) {
+  if (const auto replicas = replicas_.find(tenant); replicas != replicas_.end()) {
+    return_pages(tenant, drop_replica_pages(tenant, replicas->second.list_pages(), Cause::kDeleted));
+  }
 }
 
 void BorrowerSession::finish_request(TenantId tenant, const wire::Outcome* outcome) {
@@ -310,7 +404,8 @@ void BorrowerSession::finish_request(TenantId tenant, const wire::Outcome* outco
                              .granted_pages = request.granted_pages,
                              .has_timed_out = outcome == nullptr,
                              .lender_supply = outcome == nullptr ? Supply{} : lender_supply_,
-                             .quote = outcome == nullptr ? "" : outcome->quote()});
+                             .quote = outcome == nullptr ? "" : outcome->quote(),
+                             .is_promotion = request.first_lender.has_value()});
   context_.is_plan_due = true;
 }
 
@@ -359,12 +454,14 @@ bool BorrowerSession::has_cancelable_release() const {
 }
 
 void BorrowerSession::on_pages_released(TenantId tenant, std::span<const LeasedPage> pages) {
-  return_pages(tenant, remove_pages(tenant, pages));
+  return_pages(tenant, remove_pages(holdings_, tenant, pages));
+  return_pages(tenant, remove_pages(replicas_, tenant, pages));
 }
 
-std::vector<LeasedPage> BorrowerSession::remove_pages(TenantId tenant, std::span<const LeasedPage> pages) {
-  const auto entry = holdings_.find(tenant);
-  if (entry == holdings_.end()) {
+std::vector<LeasedPage> BorrowerSession::remove_pages(std::map<TenantId, Holding>& holdings, TenantId tenant,
+                                                      std::span<const LeasedPage> pages) {
+  const auto entry = holdings.find(tenant);
+  if (entry == holdings.end()) {
     return {};
   }
   std::vector<LeasedPage> removed = entry->second.remove_pages(pages);
@@ -372,23 +469,34 @@ std::vector<LeasedPage> BorrowerSession::remove_pages(TenantId tenant, std::span
     digest_ -= hash_leased_page(tenant, page);
   }
   if (entry->second.pages.empty()) {
-    holdings_.erase(entry);
+    holdings.erase(entry);
   }
   return removed;
+}
+
+void BorrowerSession::emit_drop(TenantId tenant, std::span<const LeasedPage> pages, Cause cause) {
+  effect::DropRemotePages drop{.tenant = tenant, .lender = lender_.incarnation, .cause = cause};
+  std::ranges::transform(pages, std::back_inserter(drop.pages), &LeasedPage::page);
+  context_.emit_effect(std::move(drop));
+}
+
+std::vector<LeasedPage> BorrowerSession::drop_replica_pages(TenantId tenant,
+                                                            std::span<const LeasedPage> pages, Cause cause) {
+  std::vector<LeasedPage> dropped = remove_pages(replicas_, tenant, pages);
+  if (!dropped.empty()) emit_drop(tenant, dropped, cause);
+  return dropped;
 }
 
 std::vector<LeasedPage> BorrowerSession::drop_pages(TenantId tenant, std::span<const LeasedPage> pages,
                                                     Cause cause, const std::string& reason) {
   const auto holding = holdings_.find(tenant);
   const uint32_t releasing_pages = holding == holdings_.end() ? 0 : holding->second.releasing_pages;
-  std::vector<LeasedPage> dropped = remove_pages(tenant, pages);
+  std::vector<LeasedPage> dropped = remove_pages(holdings_, tenant, pages);
   if (cause != Cause::kDeleted && dropped.size() > releasing_pages) {
     callbacks_.report_loss(tenant, dropped.size() - releasing_pages);
   }
   if (!dropped.empty()) {
-    effect::DropRemotePages drop{.tenant = tenant, .lender = lender_.incarnation, .cause = cause};
-    std::ranges::transform(dropped, std::back_inserter(drop.pages), &LeasedPage::page);
-    context_.emit_effect(std::move(drop));
+    emit_drop(tenant, dropped, cause);
     context_.counters.lost_pages += dropped.size();
     record_trade(TradeKind::kLoss, tenant, dropped.size(), {.text = reason});
     context_.is_plan_due = true;
@@ -414,7 +522,9 @@ void BorrowerSession::remove_tenant(TenantId tenant) {
   if (const auto holding = holdings_.find(tenant); holding != holdings_.end()) {
     return_pages(tenant, drop_pages(tenant, holding->second.list_pages(), Cause::kDeleted, "tenant removed"));
   }
+  end_replica_lease(tenant);
   requests_.erase(tenant);
+  replica_requests_.erase(tenant);
 }
 
 TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) const {
@@ -468,6 +578,10 @@ void BorrowerSession::enforce_deadlines() {
     if (context_.now >= get_request_deadline(request)) {
       finish_request(tenant, nullptr);
     }
+  }
+  if (std::erase_if(replica_requests_,
+                    [&](const auto& entry) { return context_.now >= entry.second.deadline; }) > 0) {
+    callbacks_.report_replica_outcome(false);
   }
   for (auto& [tenant, holding] : holdings_) {
     // Replacements may be on their way. An owner that cannot wait for them takes the coldest pages.
@@ -545,6 +659,7 @@ TimePoint BorrowerSession::get_next_deadline() const {
   for (const auto& [tenant, request] : requests_) {
     deadline = std::min({deadline, get_request_deadline(request), get_overdue_time(request)});
   }
+  for (const auto& [tenant, request] : replica_requests_) deadline = std::min(deadline, request.deadline);
   for (const auto& [tenant, holding] : holdings_) {
     deadline = std::min(deadline, holding.get_next_deadline());
   }
@@ -552,7 +667,8 @@ TimePoint BorrowerSession::get_next_deadline() const {
 }
 
 bool BorrowerSession::is_unused() const {
-  return holdings_.empty() && requests_.empty() && context_.now >= heartbeat_time_;
+  return holdings_.empty() && requests_.empty() && replicas_.empty() && replica_requests_.empty() &&
+         context_.now >= heartbeat_time_;
 }
 
 wire::Control BorrowerSession::make_message() const {
@@ -589,6 +705,9 @@ void BorrowerSession::flush_heartbeat() {
       *heartbeat.add_inventory() = encode_extents(tenant, holding.list_pages());
     }
   }
+  for (const auto& [tenant, replicas] : replicas_) {
+    if (heartbeat.has_inventory()) *heartbeat.add_inventory() = encode_extents(tenant, replicas.list_pages());
+  }
   context_.send_control(lender_.peer_address, message);
   last_send_time_ = context_.now;
   heartbeat_time_ = context_.now + get_heartbeat_retry_interval(term_);
@@ -603,6 +722,9 @@ void BorrowerSession::flush_heartbeat() {
 void BorrowerSession::end_session(const std::string& cause) {
   while (!holdings_.empty()) {
     drop_pages(holdings_.begin()->first, holdings_.begin()->second.list_pages(), Cause::kLenderLost, cause);
+  }
+  while (!replicas_.empty()) {
+    drop_replica_pages(replicas_.begin()->first, replicas_.begin()->second.list_pages(), Cause::kLenderLost);
   }
   while (!requests_.empty()) {
     finish_request(requests_.begin()->first, nullptr);

@@ -22,10 +22,14 @@ struct BorrowerCallbacks {
   std::function<void(const RequestOutcome& outcome)> report_outcome;
   // How many more remote pages the tenant may hold.
   std::function<uint32_t(TenantId tenant)> get_page_allowance;
+  std::function<uint32_t(TenantId tenant)> get_replica_allowance;
   // The tenant's remote pages that are under notice, or being vacated without a replacement.
   std::function<uint32_t(TenantId tenant)> count_pending_recall_pages;
   std::function<bool(TenantId tenant)> has_open_request;  // At any lender.
-  std::function<void(TenantId tenant, uint32_t page_count)> report_gain;
+  // The pages replace those under notice at `first_lender` before any others.
+  std::function<void(TenantId tenant, uint32_t page_count, Incarnation first_lender)> report_gain;
+  // A request for replicas was granted. Otherwise it was refused, or replica pages were revoked.
+  std::function<void(bool is_granted)> report_replica_outcome;
   // Of dropped pages that the tenant was not vacating.
   std::function<void(TenantId tenant, uint32_t page_count)> report_loss;
 };
@@ -34,7 +38,8 @@ class BorrowerSession {
  public:
   struct OpenRequest {
     void visit_state(auto& visit) {
-      visit(id, page_count, granted_pages, send_time, reason, unconfirmed, transmission_time, is_overdue);
+      visit(id, page_count, granted_pages, send_time, reason, unconfirmed, transmission_time, is_overdue,
+            first_lender);
     }
 
     uint64_t id = 0;
@@ -46,6 +51,16 @@ class BorrowerSession {
     TimePoint transmission_time;               // Of that heartbeat.
     bool is_overdue =
         false;  // The lender has answered nothing since `send_time`, for longer than a round trip.
+    std::optional<Incarnation> first_lender;  // Of a promotion.
+  };
+  // It is not repeated if it is lost.
+  struct ReplicaRequest {
+    void visit_state(auto& visit) { visit(id, page_count, granted_pages, deadline); }
+
+    uint64_t id = 0;
+    uint32_t page_count = 0;
+    uint32_t granted_pages = 0;
+    TimePoint deadline;
   };
 
   BorrowerSession(TrackerContext& context, const LocalPool& pool, const BorrowerCallbacks& callbacks,
@@ -54,6 +69,12 @@ class BorrowerSession {
   void apply_renewal(const wire::Renewal& renewal);
   // Requires that the tenant has no open request.
   void request_pages(TenantId tenant, uint32_t page_count, std::string bid, const TradeReason& reason);
+  // Likewise. See Market::promote_replica_pages.
+  void request_promotion(TenantId tenant, std::span<const LeasedPage> pages, Incarnation first_lender,
+                         std::string bid, const TradeReason& reason);
+  // Requires that the tenant has no open request for replicas.
+  void request_replica_pages(TenantId tenant, uint32_t page_count);
+  void end_replica_lease(TenantId tenant);
   // Tells the tenant's cache to vacate up to `page_count` pages. Returns the count.
   uint32_t release_pages(TenantId tenant, uint32_t page_count, const TradeReason& reason);
   // Like release_pages, unless the lender is unreachable. The cache could not move the items then, so the
@@ -98,6 +119,8 @@ class BorrowerSession {
   const Supply& get_lender_supply() const { return lender_supply_; }
   const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
+  const std::map<TenantId, Holding>& get_replicas() const { return replicas_; }
+  const std::map<TenantId, ReplicaRequest>& get_replica_requests() const { return replica_requests_; }
   bool is_reachable() const { return is_reachable_; }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
   bool has_overdue_request() const;
@@ -114,14 +137,26 @@ class BorrowerSession {
           penalty_end_time_, renewed_send_time_, heartbeat_time_, heartbeat_, heartbeat_sequence_,
           last_send_time_, applied_sequence_, is_confirmed_, last_request_id_, measured_bytes_per_second_,
           measurement_time_, last_measurement_time_, last_sample_bytes_per_second_, last_sample_time_,
-          late_renewal_time_, lender_supply_, borrower_count_);
+          late_renewal_time_, lender_supply_, borrower_count_, replicas_, replica_requests_);
   }
 
  private:
   wire::Control make_message() const;
   void extend_deadline(const wire::Renewal& renewal);
   void apply_change(const wire::Change& change);
+  wire::Request& add_request(TenantId tenant, uint32_t page_count);
+  // Adds up to `allowance` of `pages` to the tenant's entry of `holdings`, and returns the others to the
+  // lender.
+  std::vector<LeasedPage> accept_pages(std::map<TenantId, Holding>& holdings, const wire::Extents& pages,
+                                       uint32_t allowance);
+  // Follows the addition of `page_count` pages of `grant` to its tenant's holding. Returns its request, if
+  // that is open.
+  const OpenRequest* record_grant(const wire::Grant& grant, uint32_t page_count);
   void apply_grant(const wire::Grant& grant);
+  void apply_replica_grant(const wire::Grant& grant);
+  void apply_promotion(const wire::Grant& promotion);
+  void apply_recall(const wire::Extents& recall);
+  void apply_outcome(const wire::Outcome& outcome);
   void apply_notice(const wire::Notice& notice);
   // Does nothing if the lender takes all of the tenant's pages in any case.
   void request_cold_pages(TenantId tenant);
@@ -133,7 +168,10 @@ class BorrowerSession {
   void retransmit_requests(TimePoint answered_send_time);
   void update_holdings();
   // Removes those of `pages` that the tenant holds with the same generation, and returns them.
-  std::vector<LeasedPage> remove_pages(TenantId tenant, std::span<const LeasedPage> pages);
+  std::vector<LeasedPage> remove_pages(std::map<TenantId, Holding>& holdings, TenantId tenant,
+                                       std::span<const LeasedPage> pages);
+  void emit_drop(TenantId tenant, std::span<const LeasedPage> pages, Cause cause);
+  std::vector<LeasedPage> drop_replica_pages(TenantId tenant, std::span<const LeasedPage> pages, Cause cause);
   std::vector<LeasedPage> drop_pages(TenantId tenant, std::span<const LeasedPage> pages, Cause cause,
                                      const std::string& reason);
   void return_pages(TenantId tenant, std::vector<LeasedPage> pages);
@@ -171,7 +209,9 @@ class BorrowerSession {
   TimePoint last_sample_time_ = TimePoint::min();   // When it ended.
   TimePoint late_renewal_time_ = TimePoint::min();  // When the latest late renewal arrived.
   Supply lender_supply_;
-  uint32_t borrower_count_ = 0;  // Of the lender, from the latest renewal.
+  uint32_t borrower_count_ = 0;           // Of the lender, from the latest renewal.
+  std::map<TenantId, Holding> replicas_;  // Only their `pages` are used. None is empty.
+  std::map<TenantId, ReplicaRequest> replica_requests_;
 };
 
 }  // namespace memtide

@@ -7,6 +7,9 @@ namespace {
 constexpr size_t kLendersPerSlowLender = 4;
 // Spans a few of the transport's reports.
 constexpr Duration kCongestionPenalty = std::chrono::seconds(2);
+// A surge revokes the replicas of many servers at once, and their offers are stale for seconds.
+constexpr Duration kMinReplicaBackoff = std::chrono::seconds(1);
+constexpr Duration kMaxReplicaBackoff = std::chrono::seconds(32);
 
 bool has_other_idle_pages(Incarnation lender, std::span<const Offer> offers) {
   return std::ranges::any_of(
@@ -28,7 +31,16 @@ Borrowing::Borrowing(TrackerContext& context, const LocalPool& pool, BorrowerCal
     return std::ranges::any_of(
         sessions_, [&](const auto& entry) { return entry.second.get_requests().contains(tenant); });
   };
-  callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count) {
+  callbacks_.get_replica_allowance = [this](TenantId tenant) {
+    const PageCounts counts = count_pages(tenant);
+    return subtract_saturating(get_replica_limit(tenant, counts), counts.replicas);
+  };
+  callbacks_.report_replica_outcome = [this](bool is_granted) { record_replica_outcome(is_granted); };
+  callbacks_.report_gain = [this](TenantId tenant, uint32_t page_count, Incarnation first_lender) {
+    if (const auto entry = sessions_.find(first_lender); entry != sessions_.end()) {
+      page_count -= entry->second.replace_releasing_pages(tenant, page_count);
+      page_count -= entry->second.replace_pending_recall_pages(tenant, page_count);
+    }
     replace_pending_recall_pages(tenant, page_count);
   };
   callbacks_.report_loss = [this](TenantId tenant, uint32_t page_count) {
@@ -172,22 +184,83 @@ void Borrowing::flush_heartbeats() {
   }
 }
 
+uint32_t Borrowing::limit_request(TenantId tenant, Incarnation lender, size_t page_count,
+                                  const std::string& bid) const {
+  const auto session = sessions_.find(lender);
+  const bool has_open_request = session != sessions_.end() && session->second.get_requests().contains(tenant);
+  if (bid.size() > kMaxBidBytes || has_open_request || is_avoided(lender)) return 0;
+  const PageCounts counts = count_pages(tenant);
+  return std::min<size_t>({page_count, kMaxRequestPages,
+                           subtract_saturating(get_page_limit(tenant), counts.limited + counts.requested)});
+}
+
+BorrowerSession& Borrowing::open_session(const NodeIdentity& lender) {
+  return sessions_.try_emplace(lender.incarnation, context_, pool_, callbacks_, lender, ++last_session_)
+      .first->second;
+}
+
 uint32_t Borrowing::request_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count,
                                   std::string bid, const TradeReason& reason) {
-  const PageCounts counts = count_pages(tenant);
-  page_count = std::min({page_count, kMaxRequestPages,
-                         subtract_saturating(get_page_limit(tenant), counts.limited + counts.requested)});
-  if (page_count == 0 || bid.size() > kMaxBidBytes || is_avoided(lender.incarnation)) {
-    return 0;
-  }
-  BorrowerSession& session =
-      sessions_.try_emplace(lender.incarnation, context_, pool_, callbacks_, lender, ++last_session_)
-          .first->second;
-  if (session.get_requests().contains(tenant)) {
-    return 0;
-  }
-  session.request_pages(tenant, page_count, std::move(bid), reason);
+  page_count = limit_request(tenant, lender.incarnation, page_count, bid);
+  if (page_count > 0) open_session(lender).request_pages(tenant, page_count, std::move(bid), reason);
   return page_count;
+}
+
+uint32_t Borrowing::promote_replica_pages(TenantId tenant, Incarnation lender,
+                                          std::span<const LeasedPage> pages, Incarnation first_lender,
+                                          std::string bid, const TradeReason& reason) {
+  const auto session = sessions_.find(lender);
+  const uint32_t page_count =
+      session == sessions_.end() ? 0 : limit_request(tenant, lender, pages.size(), bid);
+  if (page_count > 0)
+    session->second.request_promotion(tenant, pages.first(page_count), first_lender, std::move(bid), reason);
+  return page_count;
+}
+
+uint32_t Borrowing::request_replica_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count) {
+  const PageCounts counts = count_pages(tenant);
+  page_count = std::min(
+      {page_count, kMaxRequestPages,
+       subtract_saturating(get_replica_limit(tenant, counts), counts.replicas + counts.requested_replicas)});
+  if (page_count == 0 || context_.now < replica_request_time_ || is_avoided(lender.incarnation)) return 0;
+  BorrowerSession& session = open_session(lender);
+  if (session.get_replica_requests().contains(tenant)) return 0;
+  session.request_replica_pages(tenant, page_count);
+  return page_count;
+}
+
+void Borrowing::record_replica_outcome(bool is_granted) {
+  if (is_granted) {
+    replica_backoff_ /= 2;
+    return;
+  }
+  // The failures of one backoff have one cause, and count once.
+  if (context_.now < replica_request_time_) return;
+  replica_backoff_ = std::clamp(2 * replica_backoff_, kMinReplicaBackoff, kMaxReplicaBackoff);
+  replica_request_time_ =
+      context_.now + (replica_backoff_ / 2) + Duration(context_.draw_index(replica_backoff_.count()));
+}
+
+void Borrowing::end_replica_lease(TenantId tenant, Incarnation lender) {
+  if (const auto entry = sessions_.find(lender); entry != sessions_.end())
+    entry->second.end_replica_lease(tenant);
+}
+
+void Borrowing::limit_replica_pages() {
+  for (const auto& [tenant, record] : pool_.get_tenants()) {
+    if (record.settings.uses_replicas && get_page_limit(tenant) == kUnlimitedPages) continue;
+    const PageCounts counts = count_pages(tenant);
+    if (const uint32_t limit = get_replica_limit(tenant, counts); counts.replicas > limit) {
+      context_.emit_effect(effect::LimitReplicaPages{.tenant = tenant, .max_page_count = limit});
+    }
+  }
+}
+
+// Requested pages count too, so that replicas have yielded when those arrive.
+uint32_t Borrowing::get_replica_limit(TenantId tenant, const PageCounts& counts) const {
+  const LocalTenant* record = pool_.find_tenant(tenant);
+  if (record == nullptr || !record->settings.uses_replicas) return 0;
+  return subtract_saturating(get_page_limit(tenant), counts.limited + counts.requested - counts.promoted);
 }
 
 uint32_t Borrowing::release_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
@@ -264,7 +337,18 @@ Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {
     }
     if (const auto request = session.get_requests().find(tenant);
         request != session.get_requests().end() && !request->second.is_overdue) {
-      counts.requested += subtract_saturating(request->second.page_count, request->second.granted_pages);
+      const uint32_t page_count =
+          subtract_saturating(request->second.page_count, request->second.granted_pages);
+      counts.requested += page_count;
+      counts.promoted += request->second.first_lender ? page_count : 0;
+    }
+    if (const auto replicas = session.get_replicas().find(tenant); replicas != session.get_replicas().end()) {
+      counts.replicas += replicas->second.pages.size();
+    }
+    if (const auto request = session.get_replica_requests().find(tenant);
+        request != session.get_replica_requests().end()) {
+      counts.requested_replicas +=
+          subtract_saturating(request->second.page_count, request->second.granted_pages);
     }
   }
   return counts;

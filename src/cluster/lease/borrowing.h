@@ -36,6 +36,13 @@ class Borrowing {
 
   uint32_t request_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count, std::string bid,
                          const TradeReason& reason);
+  // These three are the Market methods of the same names.
+  uint32_t request_replica_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count);
+  uint32_t promote_replica_pages(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages,
+                                 Incarnation first_lender, std::string bid, const TradeReason& reason);
+  void end_replica_lease(TenantId tenant, Incarnation lender);
+  // Tells the caches to give up the replica pages that the settings or their other pages no longer allow.
+  void limit_replica_pages();
   uint32_t release_pages(TenantId tenant, Incarnation lender, uint32_t page_count, const TradeReason& reason);
   // The tenant gains `page_count` pages, so it vacates as many of those that are under notice, less those
   // that it is already vacating without a replacement.
@@ -53,7 +60,7 @@ class Borrowing {
   void visit_state(auto& visit) {
     visit(visit.construct_values(sessions_,
                                  [&] { return BorrowerSession(context_, pool_, callbacks_, {}, 0); }),
-          penalty_end_times_, congestion_end_times_, last_session_);
+          penalty_end_times_, congestion_end_times_, last_session_, replica_backoff_, replica_request_time_);
   }
 
  private:
@@ -63,11 +70,20 @@ class Borrowing {
     uint32_t unreplaced = 0;
     uint32_t retained = 0;
     uint32_t requested = 0;
+    uint32_t replicas = 0;
+    uint32_t requested_replicas = 0;
+    uint32_t promoted = 0;  // Those of `requested` that are among `replicas`.
   };
 
   BorrowerSession* find_session(const wire::Control& message);
   void end_session(Incarnation lender, const std::string& cause);
   uint32_t get_page_limit(TenantId tenant) const;
+  uint32_t get_replica_limit(TenantId tenant, const PageCounts& counts) const;
+  // Reduces `page_count` to what the tenant may request at `lender` with `bid`.
+  uint32_t limit_request(TenantId tenant, Incarnation lender, size_t page_count,
+                         const std::string& bid) const;
+  BorrowerSession& open_session(const NodeIdentity& lender);
+  void record_replica_outcome(bool is_granted);
   PageCounts count_pages(TenantId tenant) const;
 
   TrackerContext& context_;
@@ -77,6 +93,8 @@ class Borrowing {
   std::map<Incarnation, TimePoint> penalty_end_times_;  // Of slow lenders. They outlast the sessions.
   std::map<Incarnation, TimePoint> congestion_end_times_;
   uint64_t last_session_ = 0;
+  Duration replica_backoff_{};      // Doubles with each refusal or revocation, and halves with each grant.
+  TimePoint replica_request_time_;  // No replica page is requested earlier.
 };
 
 }  // namespace memtide

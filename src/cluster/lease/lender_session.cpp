@@ -23,6 +23,14 @@ std::vector<PageIndex> join_batches(const std::vector<PageBatch>& batches) {
   return pages;
 }
 
+std::vector<LeasedPage> list_newest_pages(const LenderSession::PageSet& pages, size_t page_count) {
+  std::vector<LeasedPage> newest;
+  for (auto entry = pages.rbegin(); entry != pages.rend() && newest.size() < page_count; ++entry) {
+    newest.push_back({.page = entry->second, .generation = entry->first});
+  }
+  return newest;
+}
+
 // The pages that the borrower has reported as empty, then those that it has reported as its coldest, and then
 // the newest, which are the most likely to be empty too.
 std::vector<LeasedPage> select_recalled_pages(const LenderSession::Lease& lease, uint32_t page_count,
@@ -119,10 +127,11 @@ std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& hea
   }
   needs_inventory_ = !heartbeat.has_inventory() && heartbeat.digest() != get_acknowledged_digest();
   std::erase_if(leases_, [&](const auto& entry) {
-    if (entry.second.pages.empty()) {
+    const bool is_empty = entry.second.pages.empty() && entry.second.replica_pages.empty();
+    if (is_empty) {
       pool_.get_ledger().remove_owner(entry.second.owner);
     }
-    return entry.second.pages.empty();
+    return is_empty;
   });
   return batches;
 }
@@ -169,9 +178,14 @@ void LenderSession::accept_returns(TenantId tenant, std::vector<LeasedPage> page
   }
   Lease& lease = entry->second;
   // A page that was recalled meanwhile, or whose grant the borrower cannot have seen, is not returned.
+  std::vector<LeasedPage> replica_pages;
   std::erase_if(pages, [&](const LeasedPage& page) {
-    return page.generation > acknowledged_generation_ || lease.pages.erase({page.generation, page.page}) == 0;
+    if (page.generation > acknowledged_generation_) return true;
+    if (lease.replica_pages.erase({page.generation, page.page}) > 0) replica_pages.push_back(page);
+    return lease.pages.erase({page.generation, page.page}) == 0;
   });
+  batches.push_back(
+      {.pages = fence_pages(tenant, lease, lease.replica_pages, replica_pages), .held_replicas = true});
   if (pages.empty()) {
     return;
   }
@@ -190,7 +204,8 @@ void LenderSession::reconcile_inventory(const wire::Heartbeat& heartbeat, std::v
     const auto lease = leases_.find(extents.tenant());
     std::vector<LeasedPage> unknown;
     for (const LeasedPage& page : decode_extents(extents)) {
-      if (lease != leases_.end() && lease->second.pages.contains({page.generation, page.page})) {
+      if (lease != leases_.end() && (lease->second.pages.contains({page.generation, page.page}) ||
+                                     lease->second.replica_pages.contains({page.generation, page.page}))) {
         confirmed.emplace(extents.tenant(), page.generation, page.page);
       } else {
         unknown.push_back(page);
@@ -202,30 +217,37 @@ void LenderSession::reconcile_inventory(const wire::Heartbeat& heartbeat, std::v
   }
   for (const auto& [tenant, lease] : leases_) {
     std::vector<LeasedPage> missing;
-    for (const auto& [generation, page] : lease.pages) {
-      if (!confirmed.contains({tenant, generation, page})) {
-        missing.push_back({.page = page, .generation = generation});
+    for (const PageSet* pages : {&lease.pages, &lease.replica_pages}) {
+      for (const auto& [generation, page] : *pages) {
+        if (!confirmed.contains({tenant, generation, page})) {
+          missing.push_back({.page = page, .generation = generation});
+        }
       }
     }
     accept_returns(tenant, std::move(missing), batches);
   }
 }
 
-std::vector<PageBatch> LenderSession::remove_pages(TenantId tenant, Lease& lease,
-                                                   const std::vector<LeasedPage>& pages) {
+std::vector<PageIndex> LenderSession::fence_pages(TenantId tenant, const Lease& lease, PageSet& source,
+                                                  std::span<const LeasedPage> pages) {
   if (pages.empty()) {
     return {};
   }
   std::vector<PageIndex> indexes;
   indexes.reserve(pages.size());
   for (const LeasedPage& page : pages) {
-    lease.pages.erase({page.generation, page.page});
+    source.erase({page.generation, page.page});
     digest_ -= hash_leased_page(tenant, page);
     indexes.push_back(page.page);
   }
   pool_.get_ledger().transfer_pages(indexes, lease.owner, pool_.get_escrow()).value();
   context_.emit_effect(effect::FencePages{.pages = indexes});
+  return indexes;
+}
 
+std::vector<PageBatch> LenderSession::remove_pages(TenantId tenant, Lease& lease,
+                                                   const std::vector<LeasedPage>& pages) {
+  std::vector<PageIndex> indexes = fence_pages(tenant, lease, lease.pages, pages);
   std::vector<PageBatch> batches;
   while (!indexes.empty() && !lease.notices.empty()) {
     Notice& notice = lease.notices.front();
@@ -245,7 +267,14 @@ std::vector<PageBatch> LenderSession::remove_pages(TenantId tenant, Lease& lease
 bool LenderSession::can_grant(TenantId tenant, uint32_t page_count) const {
   const auto lease = leases_.find(tenant);
   return (lease == leases_.end() || lease->second.notices.empty()) &&
-         get_page_count() + page_count <= kMaxSessionPages;
+         get_page_count() + get_replica_page_count() + page_count <= kMaxSessionPages;
+}
+
+void LenderSession::renew_bid(Lease& lease, const wire::Request& request) const {
+  lease.bid = request.bid();
+  lease.empty_pages.Clear();
+  lease.cold_pages.Clear();
+  lease.last_grant_time = context_.now;
 }
 
 void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIndex> pages) {
@@ -254,26 +283,55 @@ void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIn
     lease.owner = pool_.get_ledger().add_remote_owner();
     lease.tenant_name = request.tenant_name();
   }
-  lease.bid = request.bid();
-  lease.empty_pages.Clear();
-  lease.cold_pages.Clear();
-  lease.last_grant_time = context_.now;
+  const bool is_for_replicas = request.is_for_replicas();
+  if (!is_for_replicas) {
+    renew_bid(lease, request);
+    context_.counters.granted_pages += pages.size();
+  }
   const LeaseGeneration generation =
       pool_.get_ledger().transfer_pages(pages, pool_.get_escrow(), lease.owner).value();
   PendingChange& pending = append_change();
   std::vector<LeasedPage> leased;
   for (const PageIndex page : pages) {
-    lease.pages.emplace(generation, page);
+    (is_for_replicas ? lease.replica_pages : lease.pages).emplace(generation, page);
     leased.push_back({.page = page, .generation = generation});
     pending.digest_delta += hash_leased_page(request.tenant(), leased.back());
   }
   digest_ += pending.digest_delta;
   pending.granted_generation = generation;
-  pending.change.mutable_grant()->set_request_id(request.id());
-  *pending.change.mutable_grant()->mutable_pages() = encode_extents(request.tenant(), std::move(leased));
-  context_.counters.granted_pages += pages.size();
+  wire::Grant& grant =
+      is_for_replicas ? *pending.change.mutable_replica_grant() : *pending.change.mutable_grant();
+  grant.set_request_id(request.id());
+  *grant.mutable_pages() = encode_extents(request.tenant(), std::move(leased));
   context_.emit_effect(
       effect::ExposePages{.borrower = borrower_, .generation = generation, .pages = std::move(pages)});
+}
+
+std::vector<LeasedPage> LenderSession::find_promotable_pages(const wire::Request& request) const {
+  const auto lease = leases_.find(request.tenant());
+  if (lease == leases_.end()) return {};
+  absl::btree_set<PageIndex> found;
+  std::vector<LeasedPage> pages = decode_extents(request.promoted_pages());
+  std::erase_if(pages, [&](const LeasedPage& page) {
+    return !lease->second.replica_pages.contains({page.generation, page.page}) ||
+           !found.insert(page.page).second;
+  });
+  return pages;
+}
+
+void LenderSession::promote_pages(const wire::Request& request, std::vector<LeasedPage> pages) {
+  if (pages.empty()) return;
+  Lease& lease = leases_.at(request.tenant());
+  renew_bid(lease, request);
+  for (const LeasedPage& page : pages) {
+    lease.replica_pages.erase({page.generation, page.page});
+    lease.pages.emplace(page.generation, page.page);
+  }
+  context_.counters.granted_pages += pages.size();
+  context_.counters.promoted_pages += pages.size();
+  wire::Grant& promotion = *append_change().change.mutable_promotion();
+  promotion.set_request_id(request.id());
+  *promotion.mutable_pages() = encode_extents(request.tenant(), std::move(pages));
 }
 
 void LenderSession::finish_request(uint64_t request_id, std::string quote) {
@@ -292,8 +350,20 @@ std::vector<PageIndex> LenderSession::recall_pages(TenantId tenant, uint32_t pag
   return indexes;
 }
 
-std::vector<PageBatch> LenderSession::expire_leases() {
+std::vector<PageBatch> LenderSession::revoke_replica_pages(uint32_t page_count) {
   std::vector<PageBatch> batches;
+  for (auto& [tenant, lease] : leases_) {
+    std::vector<LeasedPage> pages = list_newest_pages(lease.replica_pages, page_count);
+    page_count -= pages.size();
+    batches.push_back(
+        {.pages = fence_pages(tenant, lease, lease.replica_pages, pages), .held_replicas = true});
+    announce_recall(tenant, std::move(pages));
+  }
+  return batches;
+}
+
+std::vector<PageBatch> LenderSession::expire_leases() {
+  std::vector<PageBatch> batches = revoke_replica_pages(kUnlimitedPages);
   for (auto& [tenant, lease] : leases_) {
     std::ranges::move(quarantine_pages(tenant, lease, kUnlimitedPages), std::back_inserter(batches));
   }
@@ -302,18 +372,20 @@ std::vector<PageBatch> LenderSession::expire_leases() {
 
 std::vector<PageBatch> LenderSession::quarantine_pages(TenantId tenant, Lease& lease, uint32_t page_count) {
   std::vector<LeasedPage> pages = select_recalled_pages(lease, page_count, context_.now);
-  if (pages.empty()) {
-    return {};
-  }
-  const uint64_t old_digest = digest_;
   std::vector<PageBatch> batches = remove_pages(tenant, lease, pages);
-  const std::vector<PageIndex> indexes = join_batches(batches);
-  pool_.get_ledger().set_quarantined(indexes, true);
-  PendingChange& pending = append_change();
-  *pending.change.mutable_recall() = encode_extents(tenant, std::move(pages));
-  pending.digest_delta = digest_ - old_digest;
-  pending.quarantined_pages = indexes;
+  announce_recall(tenant, std::move(pages));
   return batches;
+}
+
+void LenderSession::announce_recall(TenantId tenant, std::vector<LeasedPage> pages) {
+  if (pages.empty()) return;
+  PendingChange& pending = append_change();
+  for (const LeasedPage& page : pages) {
+    pending.digest_delta -= hash_leased_page(tenant, page);
+    pending.quarantined_pages.push_back(page.page);
+  }
+  pool_.get_ledger().set_quarantined(pending.quarantined_pages, true);
+  *pending.change.mutable_recall() = encode_extents(tenant, std::move(pages));
 }
 
 uint32_t LenderSession::add_notice(TenantId tenant, Notice notice) {
@@ -444,6 +516,9 @@ std::vector<PageBatch> LenderSession::end_session() {
     std::ranges::move(
         remove_pages(tenant, lease, select_recalled_pages(lease, kUnlimitedPages, context_.now)),
         std::back_inserter(batches));
+    batches.push_back({.pages = fence_pages(tenant, lease, lease.replica_pages,
+                                            list_newest_pages(lease.replica_pages, kUnlimitedPages)),
+                       .held_replicas = true});
     pool_.get_ledger().remove_owner(lease.owner);
   }
   leases_.clear();
@@ -503,6 +578,12 @@ uint32_t LenderSession::get_page_count() const {
                          [](uint32_t sum, const auto& entry) { return sum + entry.second.pages.size(); });
 }
 
+uint32_t LenderSession::get_replica_page_count() const {
+  return std::accumulate(leases_.begin(), leases_.end(), 0U, [](uint32_t sum, const auto& entry) {
+    return sum + entry.second.replica_pages.size();
+  });
+}
+
 uint32_t LenderSession::get_quarantined_page_count() const {
   return std::accumulate(changes_.begin(), changes_.end(), 0U, [](uint32_t sum, const PendingChange& change) {
     return sum + change.quarantined_pages.size();
@@ -514,7 +595,7 @@ bool LenderSession::has_notices() const {
 }
 
 TimePoint LenderSession::get_next_deadline() const {
-  TimePoint deadline = get_page_count() > 0 ? lease_expiry_ : session_expiry_;
+  TimePoint deadline = get_page_count() + get_replica_page_count() > 0 ? lease_expiry_ : session_expiry_;
   for (const auto& [tenant, lease] : leases_) {
     deadline = std::min(deadline, lease.get_notice_expiry());
   }

@@ -49,6 +49,7 @@ class LenderSession {
     uint64_t sequence = 0;  // Of the change that has announced it.
     TimePoint start_time;
   };
+  using PageSet = absl::btree_set<std::pair<LeaseGeneration, PageIndex>>;
   struct Lease {
     uint32_t get_pending_recall_page_count() const;
     TimePoint get_notice_expiry() const;
@@ -56,18 +57,19 @@ class LenderSession {
 
     void visit_state(auto& visit) {
       visit(tenant_name, owner, pages, empty_pages, cold_pages, cold_page_expiry, notices, last_grant_time,
-            bid);
+            bid, replica_pages);
     }
 
     std::string tenant_name;
     OwnerId owner = kNoOwner;
-    absl::btree_set<std::pair<LeaseGeneration, PageIndex>> pages;
+    PageSet pages;
     wire::Extents empty_pages;  // From the latest heartbeat, unless a later grant has outdated them.
     wire::Extents cold_pages;   // The latest list, likewise. It expires, since the borrower rewrites pages.
     TimePoint cold_page_expiry;
     std::vector<Notice> notices;  // By deadline. They never add up to more than `pages`.
     TimePoint last_grant_time;
     std::string bid;
+    PageSet replica_pages;  // Of the same `owner`. Notices, bids and hints concern only `pages`.
   };
 
   // `message` is the session's first heartbeat.
@@ -86,10 +88,16 @@ class LenderSession {
   uint64_t get_connection_count() const { return connection_count_.value_or(0); }
   // Leases pages from escrow, none of them quarantined.
   void grant_pages(const wire::Request& request, std::vector<PageIndex> pages);
+  // Those of the request's `promoted_pages` that are still its tenant's replica pages.
+  std::vector<LeasedPage> find_promotable_pages(const wire::Request& request) const;
+  // Takes some of those.
+  void promote_pages(const wire::Request& request, std::vector<LeasedPage> pages);
   void finish_request(uint64_t request_id, std::string quote);
 
   // Takes back the pages that cost the borrower the least, and quarantines them.
   std::vector<PageIndex> recall_pages(TenantId tenant, uint32_t page_count);
+  // Takes back up to `page_count` replica pages, the newest first, and quarantines them.
+  std::vector<PageBatch> revoke_replica_pages(uint32_t page_count);
   // Returns the page count that the notice covers.
   uint32_t add_notice(TenantId tenant, Notice notice);
   void cancel_notices(PageDestination destination);
@@ -109,7 +117,8 @@ class LenderSession {
   const std::string& get_borrower_address() const { return borrower_address_; }
   const std::string& get_borrower_name() const { return borrower_name_; }
   const std::map<TenantId, Lease>& get_leases() const { return leases_; }
-  uint32_t get_page_count() const;
+  uint32_t get_page_count() const;  // Without replica pages.
+  uint32_t get_replica_page_count() const;
   // Fenced pages whose recall the borrower has not acknowledged.
   uint32_t get_quarantined_page_count() const;
   bool has_notices() const;
@@ -149,6 +158,13 @@ class LenderSession {
   TimePoint get_overdue_time() const;
   void record_page_hints(const wire::Heartbeat& heartbeat);
   void announce_notices(TenantId tenant, const Lease& lease);
+  // Starts the lease's next grant or promotion.
+  void renew_bid(Lease& lease, const wire::Request& request) const;
+  // Fences `pages`, and moves them from `source`, which is a set of `lease`, to escrow.
+  std::vector<PageIndex> fence_pages(TenantId tenant, const Lease& lease, PageSet& source,
+                                     std::span<const LeasedPage> pages);
+  // Quarantines fenced pages, and tells the borrower.
+  void announce_recall(TenantId tenant, std::vector<LeasedPage> pages);
   // Fences pages of `lease`, moves them to escrow, and assigns them to its notices in order.
   std::vector<PageBatch> remove_pages(TenantId tenant, Lease& lease, const std::vector<LeasedPage>& pages);
   // Removes pages of `lease`, quarantines them and tells the borrower.

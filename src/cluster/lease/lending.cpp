@@ -1,6 +1,7 @@
 #include "cluster/lease/lending.h"
 
 #include <numeric>
+#include <tuple>
 
 namespace memtide {
 namespace {
@@ -113,6 +114,9 @@ bool Lending::try_admit_borrower(LenderSession& session, const wire::Request& re
   const uint64_t admitted_count = admitted_connection_count_;
   const uint64_t count =
       kExtraConnectionCount + (request.worker_count() == 0 ? kDefaultWorkerCount : request.worker_count());
+  // Holders of replicas leave half of the descriptors to other borrowers.
+  if (request.is_for_replicas() && admitted_count + count > context_.max_borrower_connections / 2)
+    return false;
   const bool is_admitted = admitted_count == 0 || admitted_count + count <= context_.max_borrower_connections;
   session.set_connection_count(is_admitted ? count : 0);
   admitted_connection_count_ += session.get_connection_count();
@@ -127,15 +131,25 @@ bool Lending::try_admit_borrower(LenderSession& session, const wire::Request& re
 }
 
 void Lending::open_order(Incarnation borrower, const wire::Request& request) {
-  ++context_.counters.requests_received;
+  ++(request.is_for_replicas() ? context_.counters.replica_requests_received
+                               : context_.counters.requests_received);
+  LenderSession& session = sessions_.at(borrower);
   const LeaseId lease{.borrower = borrower, .tenant = request.tenant()};
   uint32_t remaining_pages = std::min(request.page_count(), kMaxRequestPages);
   const bool is_compatible =
       request.zone() == context_.node.zone && request.page_bytes() == context_.node.page_bytes;
   Order order{.borrower = borrower, .request = request, .deadline = context_.now + kOrderTimeout};
-  if (is_compatible && can_lend() && sessions_.at(borrower).can_grant(lease.tenant, remaining_pages) &&
-      try_admit_borrower(sessions_.at(borrower), request)) {
-    order.answer = answer_request_({.lease = lease, .page_count = remaining_pages, .bid = request.bid()});
+  if (is_compatible && can_lend() && session.can_grant(lease.tenant, remaining_pages) &&
+      try_admit_borrower(session, request)) {
+    if (request.has_promoted_pages()) {
+      promote_pages(order, session);
+      finish_order(order, session);
+      return;
+    }
+    order.answer =
+        request.is_for_replicas()
+            ? RequestAnswer{.donations = {replica_hosting_.find_donor()}}
+            : answer_request_({.lease = lease, .page_count = remaining_pages, .bid = request.bid()});
   }
   const RequestAnswer answer = order.answer;
   const PageDestination destination{.order = ++last_order_};
@@ -144,6 +158,11 @@ void Lending::open_order(Incarnation borrower, const wire::Request& request) {
   for (const RequestAnswer::Donation& donation : answer.donations) {
     remaining_pages -=
         pool_.release_pages(donation.donor, std::min(remaining_pages, donation.page_count), destination);
+    // The buyer goes elsewhere for the pages that a silent holder of replicas delays.
+    if (const LocalTenant* donor = pool_.find_tenant(donation.donor);
+        donor != nullptr && donor->withheld_pages > 0) {
+      opened.deadline = context_.now + (2 * ReplicaHosting::kAcknowledgementTimeout);
+    }
   }
   for (const RequestAnswer::Preemption& preemption : answer.preemptions) {
     const Duration notice = std::clamp(preemption.notice, Duration::zero(), kMaxPreemptionNotice);
@@ -156,8 +175,55 @@ void Lending::open_order(Incarnation borrower, const wire::Request& request) {
   opened.awaited_pages -= remaining_pages;
 }
 
+// The pages are empty ones to the market, so it sells them as it would sell any of those.
+void Lending::promote_pages(Order& order, LenderSession& session) {
+  if (order.request.is_for_replicas()) return;
+  std::vector<LeasedPage> pages = session.find_promotable_pages(order.request);
+  const uint32_t page_count = std::min<size_t>(pages.size(), kMaxRequestPages);
+  order.answer = answer_request_({.lease = {.borrower = order.borrower, .tenant = order.request.tenant()},
+                                  .page_count = page_count,
+                                  .bid = order.request.bid()});
+  for (const RequestAnswer::Donation& donation : order.answer.donations) {
+    order.granted_pages += replica_hosting_.sell_pages(
+        donation.donor, std::min(donation.page_count, page_count - order.granted_pages));
+  }
+  pages.resize(order.granted_pages);
+  order.answer.reason.text = "replica promoted";
+  session.promote_pages(order.request, std::move(pages));
+}
+
+void Lending::settle_replica_pages(bool can_host) {
+  if (replica_hosting_.get_page_count() == 0) return;
+  replica_hosting_.restore_pages(can_host);
+  const ReplicaHosting::Excess excess = replica_hosting_.count_excess_pages(can_host);
+  revoke_replica_pages(excess.page_count, /*includes_silent_holders=*/true);
+  revoke_replica_pages(excess.substitute_pages, /*includes_silent_holders=*/false);
+  replica_hosting_.restore_pages(can_host);
+}
+
+void Lending::revoke_replica_pages(uint32_t page_count, bool includes_silent_holders) {
+  if (page_count == 0) return;
+  std::vector<std::tuple<bool, uint32_t, Incarnation>> holders;
+  for (const auto& [borrower, session] : sessions_) {
+    const bool is_prompt = session.get_quarantined_page_count() == 0;
+    if (is_prompt || includes_silent_holders)
+      holders.emplace_back(is_prompt, session.get_replica_page_count(), borrower);
+  }
+  std::ranges::sort(holders, std::greater());
+  for (const auto& [is_prompt, held_pages, borrower] : holders) {
+    const uint32_t count = std::min(page_count, held_pages);
+    page_count -= count;
+    context_.counters.revoked_replica_pages += count;
+    route_pages(sessions_.at(borrower).revoke_replica_pages(count));
+  }
+}
+
 void Lending::route_pages(std::vector<PageBatch> batches) {
   for (PageBatch& batch : batches) {
+    if (batch.held_replicas) {
+      replica_hosting_.accept_pages(std::move(batch.pages));
+      continue;
+    }
     const auto entry = orders_.find(batch.destination.order);
     if (entry == orders_.end()) {
       pool_.distribute_pages(batch.pages, batch.destination.tenant);
@@ -173,7 +239,10 @@ void Lending::advance_orders() {
   for (auto entry = orders_.begin(); entry != orders_.end();) {
     Order& order = entry->second;
     LenderSession& session = sessions_.at(order.borrower);
-    const bool can_grant = can_lend() && session.can_grant(order.request.tenant(), order.held_pages.size());
+    const bool has_donor = !order.request.is_for_replicas() || order.answer.donations.empty() ||
+                           pool_.find_tenant(order.answer.donations.front().donor) != nullptr;
+    const bool can_grant =
+        has_donor && can_lend() && session.can_grant(order.request.tenant(), order.held_pages.size());
     if (can_grant) {
       grant_held_pages(order, session);
     }
@@ -192,6 +261,8 @@ void Lending::grant_held_pages(Order& order, LenderSession& session) {
       order.held_pages, [&](PageIndex page) { return pool_.get_ledger().is_quarantined(page); });
   if (!ready.empty()) {
     order.granted_pages += ready.size();
+    if (order.request.is_for_replicas())
+      replica_hosting_.record_grant(order.answer.donations.front().donor, ready.size());
     session.grant_pages(order.request, {ready.begin(), ready.end()});
     order.held_pages.erase(ready.begin(), ready.end());
   }
@@ -200,6 +271,7 @@ void Lending::grant_held_pages(Order& order, LenderSession& session) {
 void Lending::finish_order(Order& order, LenderSession& session) {
   pool_.distribute_pages(order.held_pages);
   session.finish_request(order.request.id(), std::move(order.answer.quote));
+  if (order.request.is_for_replicas()) return;
   context_.counters.requests_refused += order.granted_pages == 0 ? 1 : 0;
   const auto& donations = order.answer.donations;
   context_.record_trade(
@@ -290,9 +362,10 @@ void Lending::enforce_deadlines() {
   session_deadline_ = TimePoint::max();
   for (auto next = sessions_.begin(); next != sessions_.end();) {
     auto& [borrower, session] = *next++;
-    if (const uint32_t page_count = session.get_page_count();
-        page_count > 0 && context_.now >= session.get_lease_expiry()) {
-      route_pages(session.expire_leases());
+    const uint32_t page_count = session.get_page_count();
+    const bool has_expired = context_.now >= session.get_lease_expiry();
+    if (has_expired) route_pages(session.expire_leases());
+    if (has_expired && page_count > 0) {
       context_.counters.expired_pages += page_count;
       context_.log_warning(
           fmt::format("the lease of {} pages to '{}' has expired", page_count, session.get_borrower_name()));
@@ -313,7 +386,7 @@ void Lending::enforce_deadlines() {
 }
 
 TimePoint Lending::get_next_deadline() const {
-  TimePoint deadline = std::min(drain_deadline_, session_deadline_);
+  TimePoint deadline = std::min({drain_deadline_, session_deadline_, replica_hosting_.get_next_deadline()});
   for (const auto& [id, order] : orders_) {
     deadline = std::min(deadline, order.deadline);
   }
@@ -396,9 +469,16 @@ void Lending::shut_down() {
   }
 }
 
-bool Lending::can_lend() const {
-  return context_.now >= suspension_end_time_ && pool_.get_mode() == TradingMode::kFleet && !is_draining_ &&
-         !is_stopping_ && !is_shut_down_ && pool_.get_required_page_count() == 0;
+bool Lending::can_lend() const { return context_.now >= suspension_end_time_ && can_host_replicas(); }
+
+uint32_t Lending::count_offered_replica_pages() const {
+  const bool has_descriptors = admitted_connection_count_ < context_.max_borrower_connections / 2;
+  return has_descriptors && can_lend() ? replica_hosting_.find_donor().page_count : 0;
+}
+
+bool Lending::can_host_replicas() const {
+  return pool_.get_mode() == TradingMode::kFleet && !is_draining_ && !is_stopping_ && !is_shut_down_ &&
+         pool_.get_required_page_count() == 0;
 }
 
 uint32_t Lending::get_pending_recall_page_count(TimePoint deadline) const {

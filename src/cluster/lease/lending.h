@@ -9,6 +9,7 @@
 
 #include "cluster/core/policy.h"
 #include "cluster/lease/lender_session.h"
+#include "cluster/lease/replica_hosting.h"
 
 namespace memtide {
 
@@ -25,6 +26,8 @@ class Lending {
   TimePoint get_next_deadline() const;
   // Grants each held page that is not quarantined, and finishes the orders that are complete or overdue.
   void advance_orders();
+  // Revokes the replica pages that the tenants' fill and sales have displaced, or all unless `can_host`.
+  void settle_replica_pages(bool can_host);
   void flush_renewals();
 
   // Gives pages in escrow to their order, or else to local tenants.
@@ -46,6 +49,10 @@ class Lending {
   void shut_down();
 
   bool can_lend() const;
+  // Like can_lend, but also while borrowers find this server slow.
+  bool can_host_replicas() const;
+  // For Supply::replica_pages.
+  uint32_t count_offered_replica_pages() const;
   bool is_draining() const { return is_draining_; }
   uint32_t get_drain_initial_page_count() const { return drain_initial_page_count_; }
   uint32_t get_lent_page_count() const;
@@ -65,7 +72,7 @@ class Lending {
           ended_sessions_, session_changes_, noticed_borrowers_, admitted_connection_count_,
           session_deadline_, orders_, last_order_, slow_report_times_, suspension_end_time_, is_draining_,
           is_drain_open_ended_, drain_deadline_, is_stopping_, stop_deadline_, is_shut_down_,
-          drain_initial_page_count_, next_refusal_warning_time_);
+          drain_initial_page_count_, next_refusal_warning_time_, replica_hosting_);
   }
 
  private:
@@ -98,6 +105,10 @@ class Lending {
   // False if the borrower's connections would exceed max_borrower_connections.
   bool try_admit_borrower(LenderSession& session, const wire::Request& request);
   void open_order(Incarnation borrower, const wire::Request& request);
+  // Sells the replica pages that the request names.
+  void promote_pages(Order& order, LenderSession& session);
+  // From the largest holders first, and from those that have not answered a revocation last.
+  void revoke_replica_pages(uint32_t page_count, bool includes_silent_holders);
   void grant_held_pages(Order& order, LenderSession& session);
   void finish_order(Order& order, LenderSession& session);
 
@@ -123,6 +134,7 @@ class Lending {
   bool is_shut_down_ = false;
   uint32_t drain_initial_page_count_ = 0;
   TimePoint next_refusal_warning_time_ = TimePoint::min();
+  ReplicaHosting replica_hosting_{context_, pool_};
 };
 
 }  // namespace memtide

@@ -148,9 +148,45 @@ uint32_t LocalPool::release_pages(TenantId donor, uint32_t page_count, PageDesti
   return page_count;
 }
 
-void LocalPool::publish_target(TenantId id, const LocalTenant& tenant) {
+void LocalPool::publish_target(TenantId id, LocalTenant& tenant) {
+  tenant.withheld_pages = count_withheld_pages(tenant);
   context_.emit_effect(effect::SetTargetPageCount{
-      .tenant = id, .page_count = ledger_.get_page_count(tenant.owner) - tenant.releasing_pages});
+      .tenant = id,
+      .page_count = ledger_.get_page_count(tenant.owner) + tenant.withheld_pages - tenant.releasing_pages});
+}
+
+uint32_t LocalPool::count_withheld_pages(const LocalTenant& tenant) const {
+  const uint32_t empty_pages =
+      subtract_saturating(ledger_.get_page_count(tenant.owner), get_replica_floor(tenant));
+  return std::min(tenant.replica_pages, subtract_saturating(tenant.releasing_pages, empty_pages));
+}
+
+void LocalPool::publish_replica_state(TenantId id, LocalTenant& tenant) {
+  if (count_withheld_pages(tenant) != tenant.withheld_pages) publish_target(id, tenant);
+  const bool is_enabled = tenant.has_expected_pages || tenant.replica_pages > 0;
+  if (std::exchange(tenant.awaits_lent_pages, is_enabled) != is_enabled) {
+    context_.emit_effect(effect::SetAwaitsLentPages{.tenant = id, .is_enabled = is_enabled});
+  }
+}
+
+void LocalPool::set_replica_floor(TenantId tenant, uint32_t page_count) {
+  if (const auto entry = tenants_.find(tenant); entry != tenants_.end()) {
+    entry->second.replica_floor = page_count;
+    publish_replica_state(tenant, entry->second);
+  }
+}
+
+void LocalPool::set_replica_page_count(TenantId tenant, uint32_t page_count) {
+  tenants_.at(tenant).replica_pages = page_count;
+  publish_replica_state(tenant, tenants_.at(tenant));
+}
+
+void LocalPool::restore_replica_pages(std::span<const PageIndex>& pages, uint32_t page_count,
+                                      TenantId tenant) {
+  const uint32_t replica_pages = tenants_.at(tenant).replica_pages;
+  page_count = std::min<size_t>(std::min(page_count, replica_pages), pages.size());
+  assign_pages(pages, page_count, tenant);
+  set_replica_page_count(tenant, replica_pages - page_count);
 }
 
 uint32_t LocalPool::add_notice(TenantId donor, uint32_t page_count, PageDestination destination,
@@ -214,9 +250,9 @@ void LocalPool::expedite_releases(TenantId receiver, uint32_t page_count) {
 }
 
 void LocalPool::set_awaits_lent_pages(TenantId tenant, bool is_enabled) {
-  const auto entry = tenants_.find(tenant);
-  if (entry != tenants_.end() && std::exchange(entry->second.awaits_lent_pages, is_enabled) != is_enabled) {
-    context_.emit_effect(effect::SetAwaitsLentPages{.tenant = tenant, .is_enabled = is_enabled});
+  if (const auto entry = tenants_.find(tenant); entry != tenants_.end()) {
+    entry->second.has_expected_pages = is_enabled;
+    publish_replica_state(tenant, entry->second);
   }
 }
 
@@ -285,6 +321,7 @@ std::vector<PageBatch> LocalPool::accept_released_pages(TenantId donor, std::spa
     }
     batches.push_back(std::move(batch));
   }
+  publish_replica_state(donor, tenant);
   return batches;
 }
 
@@ -367,6 +404,7 @@ void LocalPool::publish_settings() {
     TenantSettings& published = tenant.published_settings;
     published.weight = tenant.settings.weight;
     published.idle_age = tenant.settings.idle_age;
+    published.uses_replicas = tenant.settings.uses_replicas;
     published.max_remote_pages = tenant.settings.max_remote_pages;
     if (tenant.settings.size_pages > published.size_pages || get_surplus_page_count() == 0) {
       published.size_pages = tenant.settings.size_pages;
@@ -394,13 +432,16 @@ std::string LocalPool::get_tenant_name(TenantId tenant) const {
 }
 
 uint32_t LocalPool::get_retained_page_count(const LocalTenant& tenant) const {
-  return subtract_saturating(ledger_.get_page_count(tenant.owner),
+  return subtract_saturating(ledger_.get_page_count(tenant.owner) + tenant.replica_pages,
                              tenant.releasing_pages + tenant.pending_recall_pages);
 }
 
+uint32_t LocalPool::get_replica_floor(const LocalTenant& tenant) const {
+  return std::max(tenant.replica_floor, ledger_.get_floor(tenant.owner));
+}
+
 uint32_t LocalPool::get_spare_page_count(const LocalTenant& tenant) const {
-  return subtract_saturating(ledger_.get_spare_page_count(tenant.owner),
-                             tenant.releasing_pages + tenant.pending_recall_pages);
+  return subtract_saturating(get_retained_page_count(tenant), ledger_.get_floor(tenant.owner));
 }
 
 }  // namespace memtide

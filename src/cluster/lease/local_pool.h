@@ -2,6 +2,7 @@
 //
 // A page that changes owner passes through the ledger's escrow owner, where no cache and no borrower
 // uses it. It stays there beyond one call only while a request waits for its quarantine to end.
+// A tenant's pages that hold replicas count as retained, and a release of them waits until they are back.
 // Not thread-safe.
 #pragma once
 
@@ -30,6 +31,7 @@ struct PageDestination {
 struct PageBatch {
   std::vector<PageIndex> pages;
   PageDestination destination;
+  bool held_replicas = false;  // They go back to the tenants whose `replica_pages` they are.
 };
 
 struct LocalTenant {
@@ -49,7 +51,8 @@ struct LocalTenant {
 
   void visit_state(auto& visit) {
     visit(settings, published_settings, owner, releases, releasing_pages, notices, pending_recall_pages,
-          shrunk_pages, reserved_pages, reservation_end, awaits_lent_pages);
+          shrunk_pages, reserved_pages, reservation_end, awaits_lent_pages, has_expected_pages, replica_pages,
+          replica_floor, withheld_pages);
   }
 
   TenantSettings settings;            // Enforced.
@@ -62,7 +65,11 @@ struct LocalTenant {
   uint32_t shrunk_pages = 0;          // By how much the latest reload has lowered its size.
   uint32_t reserved_pages = 0;
   TimePoint reservation_end;
-  bool awaits_lent_pages = false;  // What the cache has been told.
+  bool awaits_lent_pages = false;   // What the cache has been told.
+  bool has_expected_pages = false;  // What the policy has said. Replica pages are awaited too.
+  uint32_t replica_pages = 0;       // Its empty pages that are leased for replicas, or on their way back.
+  uint32_t replica_floor = kUnlimitedPages;  // See Market::set_replica_floor.
+  uint32_t withheld_pages = 0;  // Those of `releasing_pages` that the cache has not been told to vacate yet.
 };
 
 class LocalPool {
@@ -85,6 +92,12 @@ class LocalPool {
   // See Market::expedite_transfers.
   void expedite_releases(TenantId receiver, uint32_t page_count);
   void set_awaits_lent_pages(TenantId tenant, bool is_enabled);
+  void set_replica_floor(TenantId tenant, uint32_t page_count);
+  // Changes the tenant's `replica_pages`, which are not in the ledger under its name.
+  void set_replica_page_count(TenantId tenant, uint32_t page_count);
+  // Gives the first `page_count` of `pages` in escrow to the tenant as some of its `replica_pages`, and
+  // consumes them.
+  void restore_replica_pages(std::span<const PageIndex>& pages, uint32_t page_count, TenantId tenant);
   // Cancels the notices and the releases that have no destination.
   void cancel_reload_notices();
   void enforce_notices();
@@ -118,6 +131,8 @@ class LocalPool {
   std::string get_tenant_name(TenantId tenant) const;
   // Without the pages that it is vacating or that are under notice.
   uint32_t get_retained_page_count(const LocalTenant& tenant) const;
+  // The pages that its cache keeps, whatever replicas there are.
+  uint32_t get_replica_floor(const LocalTenant& tenant) const;
 
   void visit_state(auto& visit) {
     visit(ledger_, escrow_, mode_, target_page_count_, last_tenant_, tenants_, stopping_tenants_);
@@ -127,7 +142,10 @@ class LocalPool {
   void start_tenant(const TenantSettings& settings, uint32_t page_count);
   uint32_t get_spare_page_count(const LocalTenant& tenant) const;
   // Tells the cache how many pages to keep.
-  void publish_target(TenantId id, const LocalTenant& tenant);
+  void publish_target(TenantId id, LocalTenant& tenant);
+  uint32_t count_withheld_pages(const LocalTenant& tenant) const;
+  // Tells the cache what a change of its replica fields or of `has_expected_pages` implies.
+  void publish_replica_state(TenantId id, LocalTenant& tenant);
   void apply_floor(const LocalTenant& tenant);
   std::vector<PageIndex> grow_pool(uint32_t page_count, OwnerId owner);
   // These two consume the first `page_count` of `pages`, or all of them if there are fewer.

@@ -32,6 +32,7 @@ wire::Member MemberTable::Record::encode_member(TimePoint now) const {
   member.set_name(node.name);
   member.set_admin_address(node.admin_address);
   member.set_zone(node.zone);
+  member.set_rack(node.rack);
   member.set_page_bytes(node.page_bytes);
   member.set_is_forgotten(is_forgotten);
   if (!is_alive()) member.set_departure_age_s((now - departure_time) / std::chrono::seconds(1));
@@ -78,7 +79,8 @@ const MemberTable::Record* MemberTable::merge_record(const wire::Member& member)
                          .peer_address = member.peer_address(),
                          .admin_address = member.admin_address(),
                          .zone = member.zone(),
-                         .page_bytes = member.page_bytes()},
+                         .page_bytes = member.page_bytes(),
+                         .rack = member.rack()},
                 .version = member.version(),
                 .state = member.state(),
                 .is_forgotten = member.is_forgotten(),

@@ -1,5 +1,7 @@
 #include "cluster/tracker/mechanism.h"
 
+#include "base/hash.h"
+
 namespace memtide {
 namespace {
 
@@ -69,7 +71,7 @@ RequestAnswer Mechanism::answer_request(const PageRequest& request) {
   // renews a lease is alive, whatever gossip says.
   const Incarnation borrower = request.lease.borrower;
   const LenderSession& session = lending.get_sessions().at(borrower);
-  if (session.get_page_count() == 0 &&
+  if (session.get_page_count() + session.get_replica_page_count() == 0 &&
       gossip.get_members().has_departed(session.get_borrower_address(), borrower)) {
     return {};
   }
@@ -230,6 +232,49 @@ std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
   return leases;
 }
 
+std::vector<ReplicaLease> Mechanism::get_replica_leases() const {
+  std::vector<ReplicaLease> leases;
+  for (const auto& [lender, session] : borrowing.get_sessions()) {
+    std::map<TenantId, ReplicaLease> by_tenant;
+    for (const auto& [tenant, replicas] : session.get_replicas())
+      by_tenant[tenant].page_count = replicas.pages.size();
+    for (const auto& [tenant, request] : session.get_replica_requests())
+      by_tenant[tenant].requested_pages = request.page_count;
+    for (const auto& [tenant, lease] : by_tenant) {
+      leases.push_back(
+          {.tenant = tenant,
+           .lender = lender,
+           .page_count = lease.page_count,
+           .requested_pages = lease.requested_pages,
+           .has_open_request = session.get_requests().contains(tenant),
+           .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply()});
+    }
+  }
+  return leases;
+}
+
+PagesByLender Mechanism::list_replica_pages(TenantId tenant, Incarnation first_lender,
+                                            uint32_t max_page_count) const {
+  if (!replica_lister || pool.find_tenant(tenant) == nullptr) return {};
+  PagesByLender pages = replica_lister(tenant, first_lender, max_page_count);
+  std::erase_if(pages, [&](const auto& entry) { return borrowing.is_avoided(entry.first); });
+  return pages;
+}
+
+// An open session is better evidence of a live lender than gossip is.
+const NodeIdentity* Mechanism::find_node(Incarnation server) const {
+  if (const auto session = borrowing.get_sessions().find(server); session != borrowing.get_sessions().end()) {
+    return &session->second.get_lender();
+  }
+  const MemberTable::Record* member = gossip.get_members().find_member(server);
+  return member == nullptr ? nullptr : &member->node;
+}
+
+RackId Mechanism::get_rack(Incarnation server) const {
+  const NodeIdentity* node = find_node(server);
+  return node == nullptr || node->rack.empty() ? server : hash_bytes(node->rack, 0);
+}
+
 std::vector<Offer> Mechanism::get_offers() const {
   std::vector<Offer> offers = gossip.get_offer_cache().get_offers();
   std::erase_if(offers, [&](const Offer& offer) { return borrowing.is_avoided(offer.lender); });
@@ -275,17 +320,18 @@ uint32_t Mechanism::transfer_pages_with_notice(TenantId donor, TenantId receiver
 
 uint32_t Mechanism::request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                                   const TradeReason& reason) {
-  // An open session is better evidence of a live lender than gossip is.
-  const NodeIdentity* node = nullptr;
-  if (const auto session = borrowing.get_sessions().find(lender); session != borrowing.get_sessions().end()) {
-    node = &session->second.get_lender();
-  } else if (const MemberTable::Record* member = gossip.get_members().find_member(lender)) {
-    node = &member->node;
-  }
+  const NodeIdentity* node = find_node(lender);
   if (node == nullptr || !can_trade(*node, context.node)) {
     return 0;
   }
   return borrowing.request_pages(tenant, *node, page_count, std::move(bid), reason);
+}
+
+uint32_t Mechanism::request_replica_pages(TenantId tenant, Incarnation lender, uint32_t page_count) {
+  const NodeIdentity* node = find_node(lender);
+  return node != nullptr && can_trade(*node, context.node)
+             ? borrowing.request_replica_pages(tenant, *node, page_count)
+             : 0;
 }
 
 uint32_t Mechanism::recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,

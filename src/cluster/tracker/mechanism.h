@@ -24,6 +24,10 @@ struct Mechanism : Market {
   std::vector<LentLease> get_lent_leases() const override;
   std::vector<BorrowedLease> get_borrowed_leases() const override;
   std::vector<Offer> get_offers() const override;
+  std::vector<ReplicaLease> get_replica_leases() const override;
+  PagesByLender list_replica_pages(TenantId tenant, Incarnation first_lender,
+                                   uint32_t max_page_count) const override;
+  RackId get_rack(Incarnation server) const override;
 
   uint32_t transfer_pages(TenantId donor, TenantId receiver, uint32_t page_count,
                           const TradeReason& reason) override;
@@ -43,7 +47,21 @@ struct Mechanism : Market {
   uint32_t cancel_overdue_recalls(TenantId receiver) override;
   uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                         const TradeReason& reason) override;
+  void set_replica_floor(TenantId tenant, uint32_t page_count) override {
+    pool.set_replica_floor(tenant, page_count);
+  }
+  uint32_t request_replica_pages(TenantId tenant, Incarnation lender, uint32_t page_count) override;
+  uint32_t promote_replica_pages(TenantId tenant, Incarnation lender, std::span<const LeasedPage> pages,
+                                 Incarnation first_lender, std::string bid,
+                                 const TradeReason& reason) override {
+    return borrowing.promote_replica_pages(tenant, lender, pages, first_lender, std::move(bid), reason);
+  }
+  void end_replica_lease(TenantId tenant, Incarnation lender) override {
+    borrowing.end_replica_lease(tenant, lender);
+  }
 
+  // Null unless it is a lender or a member.
+  const NodeIdentity* find_node(Incarnation server) const;
   // Calls MarketPolicy::on_leases_changed.
   void publish_lease_changes();
   RequestAnswer answer_request(const PageRequest& request);
@@ -68,6 +86,7 @@ struct Mechanism : Market {
   Borrowing borrowing;
   Gossip gossip;
   bool is_supply_stale = true;
+  ReplicaLister replica_lister;
 };
 
 }  // namespace memtide

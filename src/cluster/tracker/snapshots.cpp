@@ -9,6 +9,7 @@ std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
   const LocalPool& pool = mechanism.pool;
   const NodeIdentity& node = mechanism.context.node;
   absl::flat_hash_map<OwnerId, OwnedExtent> owners;
+  absl::flat_hash_map<OwnerId, const LenderSession::PageSet*> replica_pages;
   for (const auto* tenants : {&pool.get_stopping_tenants(), &pool.get_tenants()}) {
     for (const auto& [id, tenant] : *tenants) {
       owners[tenant.owner] = {.owner_node = node.name,
@@ -25,20 +26,31 @@ std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
       owners[lease.owner] = {.owner_node = session.get_borrower_name(),
                              .owner_incarnation = borrower,
                              .owner_tenant = lease.tenant_name};
+      if (!lease.replica_pages.empty()) replica_pages[lease.owner] = &lease.replica_pages;
     }
   }
   std::vector<OwnedExtent> extents;
   for (const Ledger::Extent& extent : pool.get_ledger().get_extents()) {
-    OwnedExtent& owned = extents.emplace_back(owners.at(extent.owner));
-    owned.first_page = extent.first_page;
-    owned.page_count = extent.page_count;
-    owned.generation = extent.generation;
+    // A promotion keeps the generation, and so may split an extent.
+    const auto replicas = replica_pages.find(extent.owner);
+    const auto is_replica = [&](PageIndex page) {
+      return replicas != replica_pages.end() && replicas->second->contains({extent.generation, page});
+    };
+    const PageIndex end_page = extent.first_page + extent.page_count;
+    for (PageIndex page = extent.first_page; page < end_page;) {
+      OwnedExtent& owned = extents.emplace_back(owners.at(extent.owner));
+      owned.first_page = page;
+      owned.generation = extent.generation;
+      owned.is_replica = is_replica(page);
+      while (page < end_page && is_replica(page) == owned.is_replica) ++page;
+      owned.page_count = page - owned.first_page;
+    }
   }
   return extents;
 }
 
 void append_borrowed_extents(const NodeIdentity& lender, const std::string& tenant_name,
-                             const Holding& holding, std::vector<BorrowedExtent>& extents) {
+                             const Holding& holding, bool is_replica, std::vector<BorrowedExtent>& extents) {
   BorrowedExtent* extent = nullptr;
   for (const auto& [page, generation] : holding.pages) {
     if (extent == nullptr || extent->first_page + extent->page_count != page ||
@@ -47,7 +59,8 @@ void append_borrowed_extents(const NodeIdentity& lender, const std::string& tena
                                                     .lender_node = lender.name,
                                                     .lender_incarnation = lender.incarnation,
                                                     .first_page = page,
-                                                    .generation = generation});
+                                                    .generation = generation,
+                                                    .is_replica = is_replica});
     }
     ++extent->page_count;
   }
@@ -70,6 +83,7 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
       .losses = context.losses,
       .counters = context.counters};
   for (const auto& [borrower, session] : lending.get_sessions()) {
+    status.replica_pages += session.get_replica_page_count();
     status.quarantined_pages += session.get_quarantined_page_count();
     for (const auto& [tenant, lease] : session.get_leases()) {
       if (!lease.pages.empty()) {
@@ -92,6 +106,12 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
       }
     }
   }
+  std::map<TenantId, uint32_t> replica_pages;
+  for (const auto& [lender, session] : borrowing.get_sessions()) {
+    for (const auto& [tenant, replicas] : session.get_replicas()) {
+      replica_pages[tenant] += session.is_expired(now) ? 0 : replicas.pages.size();
+    }
+  }
   for (const auto& [id, tenant] : pool.get_tenants()) {
     const auto unreplaced = context.unreplaced_pages.find(id);
     const bool is_reserved = now < tenant.reservation_end;
@@ -103,7 +123,9 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
          .reserved_pages = is_reserved ? tenant.reserved_pages : 0,
          .reservation_remaining = is_reserved ? tenant.reservation_end - now : Duration{},
          .prices = policy->get_prices(id),
-         .unreplaced_pages = unreplaced == context.unreplaced_pages.end() ? 0 : unreplaced->second});
+         .unreplaced_pages = unreplaced == context.unreplaced_pages.end() ? 0 : unreplaced->second,
+         .replica_pages = replica_pages[id],
+         .hosted_replica_pages = tenant.replica_pages});
   }
   return status;
 }
@@ -117,9 +139,10 @@ LedgerSnapshot Mechanism::make_ledger_snapshot(TimePoint now) const {
     snapshot.tenants.push_back(tenant.published_settings);
   }
   for (const auto& [lender, session] : borrowing.get_sessions()) {
-    for (const auto& [tenant, holding] : session.get_holdings()) {
-      if (!session.is_expired(now)) {
-        append_borrowed_extents(session.get_lender(), pool.get_tenant_name(tenant), holding,
+    if (session.is_expired(now)) continue;
+    for (const bool is_replica : {false, true}) {
+      for (const auto& [tenant, holding] : is_replica ? session.get_replicas() : session.get_holdings()) {
+        append_borrowed_extents(session.get_lender(), pool.get_tenant_name(tenant), holding, is_replica,
                                 snapshot.borrowed);
       }
     }

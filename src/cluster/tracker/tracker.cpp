@@ -35,6 +35,8 @@ struct Tracker::Parts : Mechanism {
       borrowing.shut_down();
     }
     lending.advance_orders();
+    lending.settle_replica_pages(lending.can_host_replicas());
+    borrowing.limit_replica_pages();
     reclaim_required_pages();
     lending.restore_drain_notices();
     if (!can_lend()) {
@@ -43,6 +45,7 @@ struct Tracker::Parts : Mechanism {
       publish_lease_changes();
       context.supply = policy->get_supply(*this);
     }
+    context.supply.replica_pages = std::min(context.supply.idle_pages, lending.count_offered_replica_pages());
     lending.flush_renewals();
     borrowing.flush_heartbeats();
     pool.publish_settings();
@@ -81,6 +84,8 @@ Tracker::Tracker(const TrackerOptions& options, std::unique_ptr<MarketPolicy> po
 
 Tracker::~Tracker() = default;
 
+void Tracker::set_replica_lister(ReplicaLister lister) { parts_->replica_lister = std::move(lister); }
+
 Result<> Tracker::check_settings(const TrackerSettings& settings) const {
   return validate_identity(parts_->context.node).and_then([&] {
     return parts_->pool.validate_settings(settings);
@@ -95,6 +100,8 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
   parts.begin_step(now);
   for (const TenantId tenant : parts.pool.find_removed_tenants(settings)) {
     parts.borrowing.remove_tenant(tenant);
+    if (parts.pool.find_tenant(tenant)->replica_pages > 0)
+      parts.lending.settle_replica_pages(/*can_host=*/false);
   }
   const uint32_t old_required_pages = parts.pool.get_required_page_count();
   const TradingMode old_mode = parts.pool.get_mode();

@@ -44,6 +44,9 @@ class Tracker {
   Tracker(const Tracker&) = delete;
   Tracker& operator=(const Tracker&) = delete;
 
+  // Without one, no replica is promoted.
+  void set_replica_lister(ReplicaLister lister);
+
   // Fails if apply_settings would. Success lasts until other settings are applied.
   Result<> check_settings(const TrackerSettings& settings) const;
   // Applies the first settings or a reload. After an error nothing has changed.

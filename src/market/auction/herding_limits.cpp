@@ -31,6 +31,8 @@ constexpr Duration kRefusalLifetime = 16 * kLeadTime;
 // Refusals say nothing about an offer of more than this multiple of the refused ones.
 constexpr double kExceptionalSizeFactor = 4;
 constexpr double kRefusedSizeWeight = 0.25;  // Of the latest one in their mean.
+// Of the 24 idle offers that a server knows. With fewer, they may be all that the fleet has.
+constexpr uint32_t kMinCommonOfferCount = 12;
 
 bool is_transient(uint32_t idle_pages) { return idle_pages > 0 && idle_pages <= kMarginPages; }
 
@@ -98,6 +100,13 @@ bool RefusalHistory::is_exceptional(uint32_t idle_pages) const {
 void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count) {
   if (member_count < kMinHerdingMemberCount) return;
   std::erase_if(offers, [](const Offer& offer) { return is_transient(offer.supply.idle_pages); });
+}
+
+void remove_rare_replica_offers(std::vector<Offer>& offers, uint32_t member_count, std::mt19937_64& random) {
+  if (member_count < kMinHerdingMemberCount) return;
+  const auto host_count = static_cast<uint32_t>(
+      std::ranges::count_if(offers, [](const Offer& offer) { return offer.supply.replica_pages > 0; }));
+  if (host_count < kMinCommonOfferCount && random() % member_count >= host_count) offers.clear();
 }
 
 void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <random>
 #include <span>
 #include <vector>
 
@@ -69,6 +70,10 @@ class RefusalHistory {
 // In a large fleet, erases the offers of the few idle pages by which a cache's use varies. They are gone
 // before gossip has spread them.
 void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count);
+
+// In a large fleet, the few servers that have room for replicas are known to all others, whose replicas can
+// wait. Erases all offers with a probability that rises as such servers become rare.
+void remove_rare_replica_offers(std::vector<Offer>& offers, uint32_t member_count, std::mt19937_64& random);
 
 struct OfferBuyer {
   uint64_t seed = 0;  // Differs between all tenants of the fleet.

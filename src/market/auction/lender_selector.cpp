@@ -13,6 +13,11 @@ namespace {
 
 // A quote lasts for kLeadTime with jitter, doubled for each consecutive refusal up to this many times.
 constexpr uint32_t kMaxBackoffDoublings = 4;
+// A tenant's remote pages are spread over this many racks and lenders, in lots of at least this share of its
+// size.
+constexpr uint32_t kSpreadCount = 8;
+constexpr uint32_t kLotsPerSize = 16;
+constexpr uint32_t kMinLotPages = 4;
 
 // Limits what one lender's failure costs: the lease exceeds the tenant's size and half of its remote pages.
 bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant) {
@@ -124,6 +129,29 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   }
   const double jitter = std::uniform_real_distribution(0.5, 1.5)(random);
   contact.quote_end_time = now + to_duration(to_seconds(kLeadTime) * jitter * (1U << contact.refusal_count));
+}
+
+uint32_t spread_candidates(std::vector<LenderCandidate>& candidates, const TenantState& tenant,
+                           uint32_t page_count) {
+  const uint32_t lot_pages = std::max(kMinLotPages, tenant.settings.size_pages / kLotsPerSize);
+  const uint32_t share_pages =
+      std::max(lot_pages, (tenant.remote_pages + tenant.requested_pages + page_count) / kSpreadCount);
+  // A smaller offer may be gone already, and costs a request more.
+  const auto is_ample = [&](const LenderCandidate& candidate) {
+    return candidate.idle_pages >= 2 * lot_pages;
+  };
+  const auto ample_count = static_cast<uint32_t>(std::ranges::count_if(candidates, is_ample));
+  if (ample_count == 0) return kUnlimitedPages;
+  for (const auto held_pages : {&LenderCandidate::rack_pages, &LenderCandidate::lease_pages}) {
+    uint32_t max_pages = kUnlimitedPages;
+    for (const LenderCandidate& candidate : candidates) {
+      if (is_ample(candidate))
+        max_pages = std::min(max_pages, std::max(share_pages, candidate.*held_pages + lot_pages));
+    }
+    std::erase_if(candidates,
+                  [&](const LenderCandidate& candidate) { return candidate.*held_pages >= max_pages; });
+  }
+  return std::max(lot_pages, 1 + ((page_count - 1) / std::min(kSpreadCount, ample_count)));
 }
 
 Price compute_price_limit(std::span<const LenderCandidate> candidates, double margin) {

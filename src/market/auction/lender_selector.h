@@ -23,6 +23,8 @@ struct LenderCandidate {
   Price price;  // With its one-off cost amortized.
   uint32_t idle_pages = 0;
   uint32_t lease_pages = 0;  // That the tenant holds there.
+  RackId rack = 0;
+  uint32_t rack_pages = 0;  // That it holds in that rack.
 };
 
 class LenderSelector {
@@ -60,6 +62,12 @@ class LenderSelector {
 
   std::map<Incarnation, Contact> contacts_;
 };
+
+// Limits what the failure of one rack or lender costs, as far as others have ample idle pages. Erases the
+// candidates that hold too many of the tenant's pages, or whose rack does, and returns the most pages for one
+// request. `page_count` is all that the tenant is about to request.
+uint32_t spread_candidates(std::vector<LenderCandidate>& candidates, const TenantState& tenant,
+                           uint32_t page_count);
 
 // The lowest price among `candidates`, or kUnavailablePrice.
 Price find_lowest_price(std::span<const LenderCandidate> candidates);

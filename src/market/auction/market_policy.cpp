@@ -11,6 +11,7 @@
 #include "market/auction/herding_limits.h"
 #include "market/auction/lender_selector.h"
 #include "market/auction/local_market.h"
+#include "market/auction/replica_planner.h"
 #include "serialization/state_codec.h"
 
 namespace memtide {
@@ -61,6 +62,10 @@ class UtilityMarketPolicy final : public MarketPolicy {
   }
   void on_request_outcome(const RequestOutcome& outcome, TimePoint now) override {
     Buyer& buyer = buyers_[outcome.tenant];
+    if (outcome.is_promotion) {
+      if (outcome.granted_pages == 0) buyer.next_promotion_time = now + kLeadTime;
+      return;
+    }
     buyer.selector.record_outcome(outcome, now, random_);
     refusals_.record_outcome(outcome, now);
     buyer.has_failed = outcome.granted_pages == 0;
@@ -90,7 +95,12 @@ class UtilityMarketPolicy final : public MarketPolicy {
  private:
   struct Buyer {
     void visit_state(auto& visit) {
-      visit(selector, next_return_time, refusal_time, has_failed, growth_bytes, attempt_time);
+      visit(selector, next_return_time, refusal_time, has_failed, growth_bytes, attempt_time,
+            next_replica_time, next_promotion_time);
+    }
+
+    bool has_competitors(TimePoint now) const {
+      return refusal_time && now < *refusal_time + kCompetitionDuration;
     }
 
     LenderSelector selector;
@@ -100,10 +110,16 @@ class UtilityMarketPolicy final : public MarketPolicy {
     bool has_failed = false;
     double growth_bytes = 0;
     TimePoint attempt_time;
+    TimePoint next_replica_time;
+    TimePoint next_promotion_time;  // After a refusal.
   };
 
   // Covers the tenant's demand from this server and then from others.
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
+  // Buys the replicas of up to `page_count` of the tenant's pages under notice. Returns the count.
+  uint32_t promote_noticed_pages(Market& market, const TenantAccount& account, uint32_t page_count);
+  // Buys the replicas of the tenant's lost pages, and requests those that it lacks.
+  void maintain_replicas(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
   // Acquires idle pages for the items in the tenant's `unreplaced_pages`.
   void replace_releasing_pages(Market& market, const TenantAccount& account,
                                std::span<const BorrowedLease> leases);
@@ -120,7 +136,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
                                             std::span<const BorrowedLease> leases, std::vector<Offer> offers);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
-                            std::span<const LenderCandidate> candidates);
+                            std::vector<LenderCandidate> candidates);
   // Replaces remote pages by idle local ones, and returns idle borrowed pages, remote ones first.
   void return_borrowed_pages(Market& market, const TenantAccount& account, std::vector<BorrowedLease> leases);
 
@@ -149,6 +165,7 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   for (const auto& [id, account] : local_market_.get_accounts()) accounts.push_back(&account);
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
   for (const TenantAccount* account : accounts) {
+    maintain_replicas(market, *account, leases);
     acquire_pages(market, *account, leases);
     replace_releasing_pages(market, *account, leases);
     bridge_late_recalls(market, *account, leases);
@@ -163,6 +180,8 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
       return_borrowed_pages(market, *account, leases);
     }
   }
+  for (const TenantAccount* account : accounts)
+    market.set_replica_floor(account->get_state().id, account->get_replica_floor());
   return now + kLeadTime;
 }
 
@@ -192,6 +211,7 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
     local_market_.update_accounts(market);
   }
   uint32_t demand_pages = std::max(canceled_pages, account.get_demand_pages(pending_recall_pages));
+  demand_pages -= promote_noticed_pages(market, account, std::min(demand_pages, pending_recall_pages));
   if (demand_pages == 0) return;
   // A tenant that found no pages tries again when it has written another batch.
   const double growth_bytes = account.get_fill().get_total_growth_bytes();
@@ -224,6 +244,37 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
   buyer.has_failed = account.get_position() == old_position;
   if (!is_early) buyer.growth_bytes = growth_bytes;
   buyer.attempt_time = now;
+}
+
+uint32_t UtilityMarketPolicy::promote_noticed_pages(Market& market, const TenantAccount& account,
+                                                    uint32_t page_count) {
+  const TenantId tenant = account.get_state().id;
+  if (page_count == 0 || market.get_time() < buyers_[tenant].next_promotion_time) return 0;
+  const std::vector<BorrowedLease> leases = market.get_borrowed_leases();  // Without the pages just returned.
+  uint32_t promoted_pages = 0;
+  for (const BorrowedLease& lease : leases) {
+    if (lease.tenant != tenant) continue;
+    promoted_pages += promote_replicas(market, account, leases, lease.lender,
+                                       std::min(page_count - promoted_pages, lease.pending_recall_pages));
+  }
+  if (promoted_pages > 0) local_market_.update_accounts(market);
+  return promoted_pages;
+}
+
+void UtilityMarketPolicy::maintain_replicas(Market& market, const TenantAccount& account,
+                                            std::span<const BorrowedLease> leases) {
+  const TimePoint now = market.get_time();
+  const TenantId tenant = account.get_state().id;
+  Buyer& buyer = buyers_[tenant];
+  if (now >= buyer.next_promotion_time &&
+      promote_replicas(market, account, leases, 0, account.get_orphan_pages()) > 0)
+    local_market_.update_accounts(market);
+  if (now < buyer.next_replica_time || account.get_state().remote_pages == 0) return;
+  buyer.next_replica_time = now + (kLeadTime / 2);
+  limit_replica_lenders(market, tenant, leases);
+  // Where first copies are refused, replicas would be too.
+  if (options_.requests_replicas && !buyer.has_competitors(now))
+    request_replicas(market, account, leases, random_);
 }
 
 void UtilityMarketPolicy::replace_releasing_pages(Market& market, const TenantAccount& account,
@@ -315,31 +366,46 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
     sample_offers(offers, view.get_member_count(),
                   {seed, state.settings.size_pages, refusal_time.has_value()}, view.get_time());
     thin_candidates(candidates, offers, [&] {
-      const bool has_competitors = refusal_time && view.get_time() < *refusal_time + kCompetitionDuration;
-      return !has_competitors || (state.pending_recall_pages > 0 && !limits_requests) ||
+      return !buyers_[state.id].has_competitors(view.get_time()) ||
+             (state.pending_recall_pages > 0 && !limits_requests) ||
              local_market_.can_buy_live_pages(account);
     });
+  }
+  std::map<RackId, uint32_t> rack_pages;
+  for (const BorrowedLease& lease : leases) {
+    if (lease.tenant == state.id) rack_pages[view.get_rack(lease.lender)] += lease.page_count;
+  }
+  for (LenderCandidate& candidate : candidates) {
+    candidate.rack = view.get_rack(candidate.lender);
+    candidate.rack_pages = rack_pages[candidate.rack];
   }
   return candidates;
 }
 
 void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccount& account,
-                                               uint32_t page_count,
-                                               std::span<const LenderCandidate> candidates) {
+                                               uint32_t page_count, std::vector<LenderCandidate> candidates) {
   LenderSelector& selector = buyers_[account.get_state().id].selector;
   const Valuation& valuation = account.get_valuation();
   const Price price_limit = compute_price_limit(candidates, options_.margin);
+  const bool spreads_pages =
+      options_.spreads_pages && !buyers_[account.get_state().id].has_competitors(market.get_time());
+  uint32_t max_page_count = 0;  // Of one request.
   while (page_count > 0 && find_lowest_price(candidates) < account.get_remote_bid()) {
     const Price bid = account.get_remote_bid();
+    std::vector<LenderCandidate> eligible = candidates;
+    max_page_count =
+        std::max(max_page_count, spreads_pages ? spread_candidates(eligible, account.get_state(), page_count)
+                                               : kUnlimitedPages);
     const std::optional<LenderCandidate> candidate =
-        selector.choose_lender(candidates, std::min(price_limit, bid), account.get_state(), random_);
+        selector.choose_lender(eligible, std::min(price_limit, bid), account.get_state(), random_);
     if (!candidate ||
         (should_limit_requests(market, account) && !refusals_.allows_request(*candidate, market.get_time())))
       return;
     const uint32_t opening_pages = account.get_opening_pages();
     page_count = std::min(page_count + opening_pages, account.get_remote_allowance_pages());
-    const uint32_t count = std::min(
-        {page_count, kMaxRequestPages, candidate->idle_pages > 0 ? candidate->idle_pages : page_count});
+    const uint32_t count =
+        std::min({page_count, std::min(max_page_count, kMaxRequestPages - opening_pages) + opening_pages,
+                  candidate->idle_pages > 0 ? candidate->idle_pages : page_count});
     LeaseBid lease_bid{.asks = slice_asks(valuation.asks, account.get_state(), candidate->lease_pages),
                        .price_limit = price_limit,
                        .demand_seconds = account.get_demand_seconds()};
@@ -363,6 +429,8 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
     }
     refusals_.record_request(account.get_state().id, *candidate);
     page_count -= accepted_pages;
+    for (LenderCandidate& other : candidates)
+      other.rack_pages += other.rack == candidate->rack ? accepted_pages : 0;
     local_market_.update_accounts(market);
   }
 }

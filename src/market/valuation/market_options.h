@@ -22,6 +22,10 @@ struct MarketOptions {
   bool tracks_refusals = true;
   // Withdraw the offer of a lender that many tenants are asking.
   bool sheds_requests = true;
+  // Ask for replica pages. This and the next rule are in journal/replica-leases.md.
+  bool requests_replicas = true;
+  // Divide a tenant's remote pages among racks that have idle memory.
+  bool spreads_pages = true;
   // A page moves only if the gain exceeds the loss by this factor, beyond the error of both estimates.
   double margin = 1.75;
 };

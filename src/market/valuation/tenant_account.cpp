@@ -228,6 +228,15 @@ uint32_t TenantAccount::get_surplus_pages(TimePoint now) const {
   return surplus_start_time_ && now - *surplus_start_time_ >= kSurplusTime ? count_idle_borrowed_pages() : 0;
 }
 
+uint32_t TenantAccount::get_replica_floor() const {
+  if (!report_.curve || state_.remote_pages + state_.requested_pages + state_.pending_recall_pages > 0)
+    return kUnlimitedPages;
+  const CacheUsage& usage = report_.usage;
+  const uint32_t occupied_pages = subtract_saturating(usage.local_pages, usage.free_local_pages);
+  return std::max({occupied_pages + add_sale_margin(get_lead_pages()),
+                   state_.local_pages - get_idle_local_pages(), usage.min_local_pages});
+}
+
 // Pages that are not empty, less the garbage that the cache would compact before evicting.
 uint32_t TenantAccount::get_used_pages() const {
   const CacheUsage& usage = report_.usage;

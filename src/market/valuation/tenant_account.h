@@ -73,6 +73,10 @@ class TenantAccount {
   uint32_t get_borrowed_pages() const;
   // Borrowed pages that have been idle for long enough to be returned without a recall.
   uint32_t get_surplus_pages(TimePoint now) const;
+  // The local pages that are not empty, or that it may fill before its next reports could revoke replicas.
+  uint32_t get_replica_floor() const;
+  const std::map<Incarnation, uint32_t>& get_missing_replicas() const { return report_.missing_replicas; }
+  uint32_t get_orphan_pages() const { return report_.orphan_pages; }
 
   void visit_state(auto& visit) {
     bool is_curve_evaluated = evaluated_curve_ == report_.curve;

@@ -59,7 +59,8 @@ NodeIdentity make_node_identity(const NodeConfig& node, Incarnation incarnation)
           .peer_address = to_string(node.peer_advertise),
           .admin_address = to_string(node.admin_advertise),
           .zone = node.zone,
-          .page_bytes = node.page_bytes};
+          .page_bytes = node.page_bytes,
+          .rack = node.rack};
 }
 
 TrackerSettings make_tracker_settings(const Config& config) {
@@ -74,9 +75,20 @@ TrackerSettings make_tracker_settings(const Config& config) {
                                                         ? config.to_pages(*tenant.max_remote_bytes)
                                                         : kUnlimitedPages,
                                 .weight = tenant.weight,
-                                .idle_age = tenant.idle_age.value_or(config.trading.idle_age)});
+                                .idle_age = tenant.idle_age.value_or(config.trading.idle_age),
+                                .uses_replicas = tenant.uses_replicas});
   }
   return settings;
+}
+
+ControlPlane::ControlPlane(Tracker& tracker, Host& host, TimePoint start_time)
+    : tracker_(tracker), host_(host), next_maintenance_time_(start_time) {
+  tracker_.set_replica_lister([this](TenantId tenant, Incarnation first_lender, uint32_t max_page_count) {
+    const auto found = tenants_.find(tenant);
+    return found == tenants_.end() ? PagesByLender()
+                                   : group_by_lender(found->second->get_cache()->list_replica_pages(
+                                         first_lender, max_page_count));
+  });
 }
 
 void ControlPlane::run_due_work(TimePoint now) {
@@ -185,6 +197,15 @@ Cache& ControlPlane::get_changing_cache(TenantId tenant) {
   return *managed.get_cache();
 }
 
+std::vector<RemotePage> ControlPlane::to_remote_pages(Incarnation lender,
+                                                      std::span<const LeasedPage> pages) const {
+  const std::shared_ptr<Lender>& record = lenders_.at(lender);
+  std::vector<RemotePage> remote_pages;
+  remote_pages.reserve(pages.size());
+  for (const LeasedPage& page : pages) remote_pages.push_back({record, page.page, page.generation});
+  return remote_pages;
+}
+
 void ControlPlane::return_remote_pages(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages) {
   host_.post_task([this, tenant, lender, pages = std::move(pages)] {
     tracker_.on_remote_pages_released(tenant, lender, pages, host_.get_time());
@@ -258,18 +279,13 @@ void ControlPlane::apply_effect(const effect::SetAwaitsLentPages& effect) {
 }
 
 void ControlPlane::apply_effect(const effect::AddRemotePages& effect) {
-  const std::shared_ptr<Lender>& lender = lenders_.at(effect.lender);
   Cache& cache = get_changing_cache(effect.tenant);
   // Since this tenant's request, others may have taken the metadata budget.
   const uint64_t max_page_count =
       uint64_t{effect.replacement_count} +
       subtract_saturating(cache.get_metadata_page_limit(), cache.get_usage(host_.get_time()).remote_pages);
   const size_t page_count = std::min<uint64_t>(effect.pages.size(), max_page_count);
-  std::vector<RemotePage> pages;
-  pages.reserve(page_count);
-  for (const LeasedPage& page : std::span(effect.pages).first(page_count))
-    pages.push_back({lender, page.page, page.generation});
-  cache.add_remote_pages(pages);
+  cache.add_remote_pages(to_remote_pages(effect.lender, std::span(effect.pages).first(page_count)));
   if (const auto excess = std::span(effect.pages).subspan(page_count); !excess.empty())
     return_remote_pages(effect.tenant, effect.lender, {excess.begin(), excess.end()});
 }
@@ -282,6 +298,20 @@ void ControlPlane::apply_effect(const effect::CancelRemoteRelease& effect) {
   get_changing_cache(effect.tenant).cancel_remote_release(effect.lender, effect.page_count);
 }
 
+void ControlPlane::apply_effect(const effect::AddReplicaPages& effect) {
+  get_changing_cache(effect.tenant).add_replica_pages(to_remote_pages(effect.lender, effect.pages));
+}
+
+void ControlPlane::apply_effect(const effect::PromoteReplicaPages& effect) {
+  get_changing_cache(effect.tenant).promote_replica_pages(to_remote_pages(effect.lender, effect.pages));
+}
+
+void ControlPlane::apply_effect(const effect::LimitReplicaPages& effect) {
+  Cache& cache = get_changing_cache(effect.tenant);
+  cache.release_replica_pages(
+      subtract_saturating(cache.get_replica_report(host_.get_time()).page_count, effect.max_page_count));
+}
+
 void ControlPlane::apply_effect(const effect::DropRemotePages& effect) {
   Cache& cache = get_changing_cache(effect.tenant);
   tracker_.record_dropped_items(effect, cache.drop_remote_pages(effect.lender, effect.pages, effect.cause));
@@ -289,7 +319,7 @@ void ControlPlane::apply_effect(const effect::DropRemotePages& effect) {
 
 void ControlPlane::apply_effect(const effect::SetLeaseDeadline& effect) {
   std::shared_ptr<Lender>& lender = lenders_[effect.lender];
-  if (!lender) lender = std::make_shared<Lender>(effect.lender, effect.address);
+  if (!lender) lender = std::make_shared<Lender>(effect.lender, effect.address, effect.rack);
   lender->set_lease_deadline(effect.deadline);
 }
 

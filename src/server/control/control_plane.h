@@ -49,8 +49,7 @@ class ControlPlane {
   };
 
   // It must outlive the host's tenants and transfers, whose callbacks refer to it.
-  ControlPlane(Tracker& tracker, Host& host, TimePoint start_time)
-      : tracker_(tracker), host_(host), next_maintenance_time_(start_time) {}
+  ControlPlane(Tracker& tracker, Host& host, TimePoint start_time);
 
   // Requests periodic maintenance, and gives the tracker the reports and the tick that are due.
   void run_due_work(TimePoint now);
@@ -82,6 +81,9 @@ class ControlPlane {
   void apply_effect(const effect::AddRemotePages& effect);
   void apply_effect(const effect::ReleaseRemotePages& effect);
   void apply_effect(const effect::CancelRemoteRelease& effect);
+  void apply_effect(const effect::AddReplicaPages& effect);
+  void apply_effect(const effect::PromoteReplicaPages& effect);
+  void apply_effect(const effect::LimitReplicaPages& effect);
   void apply_effect(const effect::DropRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
@@ -97,6 +99,7 @@ class ControlPlane {
 
   // The tenant's usage is about to change, so this also expedites its report.
   Cache& get_changing_cache(TenantId tenant);
+  std::vector<RemotePage> to_remote_pages(Incarnation lender, std::span<const LeasedPage> pages) const;
   // Thread-safe.
   void return_remote_pages(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages);
 

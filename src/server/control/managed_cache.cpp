@@ -68,6 +68,9 @@ TenantReport ManagedCache::make_report(Duration idle_age, TimePoint now) {
   has_reported_pressure_ = false;
   TenantReport report = make_tenant_report(estimator_, cache_->get_counters(), cache_->get_usage(now),
                                            cache_->get_page_limit(), idle_age, now);
+  ReplicaReport replicas = cache_->get_replica_report(now);
+  report.missing_replicas = std::move(replicas.missing_counts);
+  report.orphan_pages = replicas.orphan_count;
   if (report.usage.remote_pages > 0 && report.usage.remote_pages >= cache_->get_metadata_page_limit() &&
       !std::exchange(has_logged_metadata_limit_, true)) {
     log_event(LogLevel::kWarning, "borrowing_limited", "tenant={:?} remote_pages={} action={:?}", name_,

@@ -22,6 +22,7 @@ TenantSettings draw_tenant_settings(Random& random, uint32_t index) {
   tenant.floor_pages =
       random.draw_integer(0, random.draw_boolean(0.2) ? tenant.size_pages : tenant.size_pages / 2);
   tenant.max_remote_pages = random.draw_boolean(0.2) ? random.draw_integer(0, 16) : kUnlimitedPages;
+  tenant.uses_replicas = random.draw_boolean(0.9);
   return tenant;
 }
 
@@ -36,6 +37,7 @@ ServerOptions draw_server_options(Random& random) {
     options.settings.tenants.push_back(draw_tenant_settings(random, index));
   }
   options.zone = random.draw_boolean(0.05) ? "other" : "";
+  options.rack = random.draw_boolean(0.5) ? fmt::format("rack-{}", random.draw_integer(0, 2)) : "";
   options.page_bytes = random.draw_boolean(0.03) ? 2 * kMiB : kMiB;
   return options;
 }

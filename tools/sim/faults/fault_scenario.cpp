@@ -193,6 +193,8 @@ class FaultScenario {
       counts["pages recalled"] += counters.recalled_pages;
       counts["pages returned"] += counters.returned_pages;
       counts["pages expired"] += counters.expired_pages;
+      counts["replica pages revoked"] += counters.revoked_replica_pages;
+      counts["replica pages promoted"] += counters.promoted_pages;
       counts["reconciliations"] += counters.reconciliations;
     }
   }

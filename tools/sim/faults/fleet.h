@@ -23,6 +23,7 @@ std::string get_server_address(size_t server);
 struct ServerOptions {
   TrackerSettings settings;
   std::string zone;
+  std::string rack;
   uint32_t page_bytes = kMiB;
   uint32_t max_page_count = 1U << 24;
   Duration lease_term = TrackerOptions().lease_term;

@@ -35,6 +35,12 @@ void ModelCache::set_target_page_count(uint32_t page_count) {
 
 void ModelCache::add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages) {
   std::ranges::copy(pages, std::back_inserter(remote_pages_[lender].pages));
+  replicas_.set_first_page_count(lender, remote_pages_[lender].pages.size());
+}
+
+void ModelCache::promote_replica_pages(Incarnation lender, std::span<const LeasedPage> pages) {
+  if (const auto promoted = replicas_.remove_pages(lender, pages); !promoted.empty())
+    add_remote_pages(lender, promoted);
 }
 
 void ModelCache::release_remote_pages(Incarnation lender, uint32_t page_count) {
@@ -57,6 +63,8 @@ void ModelCache::drop_remote_pages(Incarnation lender, std::vector<PageIndex> pa
       remote.pages, [&](const LeasedPage& page) { return std::ranges::binary_search(pages, page.page); });
   remote.pending_release = subtract_saturating(remote.pending_release, page_count);
   dropped_page_count_ += page_count;
+  replicas_.remove_pages(lender, pages);
+  replicas_.set_first_page_count(lender, remote.pages.size(), /*is_loss=*/true);
   if (remote.pages.empty()) {
     remote_pages_.erase(lender);
   }
@@ -71,6 +79,7 @@ std::vector<LeasedPage> ModelCache::vacate_remote_pages(Incarnation lender, uint
   RemotePages& remote = remote_pages_[lender];
   std::vector<LeasedPage> vacated =
       vacate_pages(remote.pages, remote.pending_release, max_page_count, random);
+  replicas_.set_first_page_count(lender, remote.pages.size());
   if (remote.pages.empty()) {
     remote_pages_.erase(lender);
   }

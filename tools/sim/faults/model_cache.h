@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/core/effects.h"
+#include "tools/sim/faults/model_replicas.h"
 #include "tools/sim/faults/random.h"
 
 namespace memtide::sim {
@@ -23,6 +24,7 @@ class ModelCache {
   void release_remote_pages(Incarnation lender, uint32_t page_count);
   void cancel_remote_release(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::vector<PageIndex> pages);
+  void promote_replica_pages(Incarnation lender, std::span<const LeasedPage> pages);
 
   // These carry out the pending release with random pages, or at most `max_page_count` of it.
   std::vector<PageIndex> vacate_local_pages(uint32_t max_page_count, Random& random);
@@ -33,7 +35,9 @@ class ModelCache {
   const std::map<Incarnation, RemotePages>& get_remote_pages() const { return remote_pages_; }
   uint32_t get_local_page_count() const { return local_pages_.size(); }
   uint32_t get_remote_page_count() const;
-  // Cumulative.
+  ModelReplicas& get_replicas() { return replicas_; }
+  const ModelReplicas& get_replicas() const { return replicas_; }
+  // Cumulative, without replica pages.
   uint64_t get_dropped_page_count() const { return dropped_page_count_; }
 
  private:
@@ -41,6 +45,7 @@ class ModelCache {
   uint32_t pending_release_ = 0;
   std::map<Incarnation, RemotePages> remote_pages_;
   uint64_t dropped_page_count_ = 0;
+  ModelReplicas replicas_;
 };
 
 }  // namespace memtide::sim

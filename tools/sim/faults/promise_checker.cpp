@@ -8,8 +8,16 @@
 namespace memtide::sim {
 namespace {
 
-// Lender, page, generation, borrower and tenant.
-using LeaseSet = std::set<std::tuple<Incarnation, PageIndex, LeaseGeneration, Incarnation, std::string>>;
+// Lender, page, generation, borrower, tenant, and whether it is a replica page.
+using LeaseSet =
+    std::set<std::tuple<Incarnation, PageIndex, LeaseGeneration, Incarnation, std::string, bool>>;
+
+PagesByLender list_cached_pages(const ModelCache& cache, bool is_replica) {
+  if (is_replica) return cache.get_replicas().list_all_pages();
+  PagesByLender pages;
+  for (const auto& [lender, remote] : cache.get_remote_pages()) pages[lender] = remote.pages;
+  return pages;
+}
 
 // The extents cover the pool once, and the fence table and the caches can access only their own pages.
 void check_ledger(const ServerProcess& process, const LedgerSnapshot& ledger) {
@@ -41,22 +49,39 @@ void check_ledger(const ServerProcess& process, const LedgerSnapshot& ledger) {
 // The caches use no remote page that the tracker does not record.
 void check_caches(const ServerProcess& process, const LedgerSnapshot& ledger) {
   for (const auto& [id, tenant] : process.get_tenants()) {
-    for (const auto& [lender, remote] : tenant.cache.get_remote_pages()) {
-      if (!process.can_use_lender(lender)) {
-        continue;
-      }
-      for (const LeasedPage& page : remote.pages) {
-        const auto covers_page = [&](const BorrowedExtent& extent) {
-          return extent.generation == page.generation && page.page - extent.first_page < extent.page_count &&
-                 extent.lender_incarnation == lender && extent.tenant == tenant.name;
-        };
-        require_condition(
-            std::ranges::any_of(ledger.borrowed, covers_page),
-            "{}: tenant '{}' uses page {} with generation {}, which its tracker does not record", ledger.node,
-            tenant.name, page.page, page.generation);
+    for (const bool is_replica : {false, true}) {
+      for (const auto& [lender, pages] : list_cached_pages(tenant.cache, is_replica)) {
+        if (!process.can_use_lender(lender)) {
+          continue;
+        }
+        for (const LeasedPage& page : pages) {
+          const auto covers_page = [&](const BorrowedExtent& extent) {
+            return extent.generation == page.generation &&
+                   page.page - extent.first_page < extent.page_count && extent.lender_incarnation == lender &&
+                   extent.tenant == tenant.name && extent.is_replica == is_replica;
+          };
+          require_condition(
+              std::ranges::any_of(ledger.borrowed, covers_page),
+              "{}: tenant '{}' uses page {} with generation {}, which its tracker does not record",
+              ledger.node, tenant.name, page.page, page.generation);
+        }
       }
     }
   }
+}
+
+// Each replica page is some tenant's, which can take it back, and none stays where nothing may be lent.
+void check_hosted_replicas(const StatusSnapshot& status, const LedgerSnapshot& ledger) {
+  uint32_t listed_pages = 0;
+  for (const OwnedExtent& extent : ledger.extents) listed_pages += extent.is_replica ? extent.page_count : 0;
+  uint32_t hosted_pages = 0;
+  for (const TenantSnapshot& tenant : status.tenants) hosted_pages += tenant.hosted_replica_pages;
+  require_condition(listed_pages == status.replica_pages && hosted_pages >= listed_pages &&
+                        hosted_pages <= listed_pages + status.quarantined_pages,
+                    "{}: the ledger lists {} replica pages, the status {} and the tenants {}", ledger.node,
+                    listed_pages, status.replica_pages, hosted_pages);
+  require_condition(hosted_pages == 0 || (status.mode == TradingMode::kFleet && !status.is_draining),
+                    "{}: {} replica pages remain despite the mode or a drain", ledger.node, hosted_pages);
 }
 
 void check_settings(const ServerProcess& process, const TrackerSettings& settings) {
@@ -73,15 +98,18 @@ void check_settings(const ServerProcess& process, const TrackerSettings& setting
     const uint32_t max_remote_pages = settings.mode == TradingMode::kFleet ? expected->max_remote_pages : 0;
     require_condition(tenant.settings.size_pages == expected->size_pages &&
                           tenant.settings.floor_pages == expected->floor_pages &&
-                          tenant.remote_pages <= max_remote_pages &&
+                          tenant.remote_pages + tenant.replica_pages <= max_remote_pages &&
+                          (expected->uses_replicas || tenant.replica_pages == 0) &&
                           (settings.mode != TradingMode::kOff || tenant.local_pages == expected->size_pages),
                       "{}: the settings of tenant '{}' are not in force", name, expected->name);
     total_pages += expected->size_pages;
     cached_pages += process.get_tenants().at(tenant.id).cache.get_local_page_count();
   }
-  require_condition(status.total_pages == total_pages && cached_pages + status.lent_pages == total_pages,
+  require_condition(status.total_pages == total_pages &&
+                        cached_pages + status.lent_pages + status.replica_pages == total_pages,
                     "{}: the pool should have {} pages, and has {}, of which {} are in caches and {} lent",
-                    name, total_pages, status.total_pages, cached_pages, status.lent_pages);
+                    name, total_pages, status.total_pages, cached_pages,
+                    status.lent_pages + status.replica_pages);
 }
 
 void collect_leases(const ServerProcess& process, LeaseSet& lent, LeaseSet& borrowed, LeaseSet& cached) {
@@ -90,19 +118,21 @@ void collect_leases(const ServerProcess& process, LeaseSet& lent, LeaseSet& borr
     for (uint32_t offset = 0; extent.owner_incarnation != ledger.incarnation && offset < extent.page_count;
          ++offset) {
       lent.emplace(ledger.incarnation, extent.first_page + offset, extent.generation,
-                   extent.owner_incarnation, extent.owner_tenant);
+                   extent.owner_incarnation, extent.owner_tenant, extent.is_replica);
     }
   }
   for (const BorrowedExtent& extent : ledger.borrowed) {
     for (uint32_t offset = 0; offset < extent.page_count; ++offset) {
       borrowed.emplace(extent.lender_incarnation, extent.first_page + offset, extent.generation,
-                       ledger.incarnation, extent.tenant);
+                       ledger.incarnation, extent.tenant, extent.is_replica);
     }
   }
   for (const auto& [id, tenant] : process.get_tenants()) {
-    for (const auto& [lender, remote] : tenant.cache.get_remote_pages()) {
-      for (const LeasedPage& page : remote.pages) {
-        cached.emplace(lender, page.page, page.generation, ledger.incarnation, tenant.name);
+    for (const bool is_replica : {false, true}) {
+      for (const auto& [lender, pages] : list_cached_pages(tenant.cache, is_replica)) {
+        for (const LeasedPage& page : pages) {
+          cached.emplace(lender, page.page, page.generation, ledger.incarnation, tenant.name, is_replica);
+        }
       }
     }
   }
@@ -120,8 +150,9 @@ void PromiseChecker::check_step(const Fleet& fleet, size_t server) {
   records.ledger = process.get_tracker().get_ledger(process.get_local_time());
   check_ledger(process, records.ledger);
   check_caches(process, records.ledger);
-  check_floors(process, fleet.get_server_options(server).settings,
-               process.get_tracker().get_status(process.get_local_time()), records);
+  const StatusSnapshot status = process.get_tracker().get_status(process.get_local_time());
+  check_floors(process, fleet.get_server_options(server).settings, status, records);
+  check_hosted_replicas(status, records.ledger);
   // The step can have changed this server's ledger, and its claims at each of its lenders.
   for (size_t lender = 0; lender < records_.size(); ++lender) {
     const Incarnation incarnation = records_[lender].ledger.incarnation;

@@ -16,6 +16,7 @@ class RandomPolicy : public InactivePolicy {
     if (market.get_time() >= next_plan_ || random_.draw_boolean(0.2)) {
       for (uint32_t count = random_.draw_integer(1, 3); count > 0; --count) {
         take_action(market);
+        take_replica_action(market);
       }
       next_plan_ = market.get_time() + random_.draw_duration({}, 500ms);
     }
@@ -50,6 +51,28 @@ class RandomPolicy : public InactivePolicy {
       market.return_pages(lease.tenant, lease.lender, page_count, {});
     } else if (const auto offers = market.get_offers(); !offers.empty()) {
       market.request_pages(tenant, random_.draw_element(offers).lender, page_count, {}, {});
+    }
+  }
+
+  // The replica floor is often below the pages that a tenant uses, which only a policy can know.
+  void take_replica_action(Market& market) {
+    const TenantId tenant = draw_tenant(market);
+    const uint32_t action = random_.draw_integer(0, 9);
+    const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
+    if (action < 3) {
+      market.set_replica_floor(tenant, random_.draw_boolean(0.8) ? 0 : 4 * draw_page_count());
+    } else if (action < 6 && !leases.empty()) {
+      const BorrowedLease& lease = random_.draw_element(leases);
+      const Incarnation first_lender = random_.draw_boolean(0.7) ? lease.lender : 0;
+      for (auto& [lender, pages] : market.list_replica_pages(lease.tenant, first_lender, draw_page_count())) {
+        pages.push_back({random_.draw_integer(0, 64), pages.back().generation});
+        market.promote_replica_pages(lease.tenant, lender, pages, first_lender, {}, {});
+      }
+    } else if (const auto replicas = market.get_replica_leases(); action == 6 && !replicas.empty()) {
+      market.end_replica_lease(tenant, random_.draw_element(replicas).lender);
+    } else if (const auto offers = market.get_offers(); !offers.empty()) {
+      market.request_replica_pages(leases.empty() ? tenant : random_.draw_element(leases).tenant,
+                                   random_.draw_element(offers).lender, draw_page_count());
     }
   }
 

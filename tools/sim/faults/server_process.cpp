@@ -12,7 +12,17 @@ ServerProcess::ServerProcess(Environment environment, const TrackerOptions& opti
       clock_base_(environment_.random.draw_duration({}, 1000h)),  // Clocks share no origin.
       clock_base_time_(environment_.events.get_time()),
       options_(options),
-      tracker_(std::in_place, options, std::move(policy), clock_base_) {}
+      tracker_(std::in_place, options, std::move(policy), clock_base_) {
+  connect_tracker();
+}
+
+void ServerProcess::connect_tracker() {
+  tracker_->set_replica_lister([this](TenantId tenant, Incarnation first_lender, uint32_t max_page_count) {
+    const ModelCache* cache = find_cache(tenant);
+    return cache == nullptr ? PagesByLender()
+                            : cache->get_replicas().list_pages(first_lender, max_page_count);
+  });
+}
 
 void ServerProcess::run_step(Step step) {
   if (is_paused_) {
@@ -30,6 +40,7 @@ void ServerProcess::run_step(Step step) {
 void ServerProcess::upgrade_tracker(std::unique_ptr<MarketPolicy> policy) {
   const std::string state = tracker_->save_state();
   tracker_.emplace(options_, std::move(policy), get_local_time());
+  connect_tracker();
   require_success(tracker_->restore_state(state));
 }
 
@@ -136,7 +147,19 @@ void ServerProcess::vacate_remote_pages(TenantId tenant, Incarnation lender, uin
       tracker.on_remote_pages_released(tenant, lender, pages, now);
     });
   });
+  return_unused_replicas(tenant);
   schedule_remote_release(tenant, lender);
+}
+
+void ServerProcess::return_unused_replicas(TenantId tenant) {
+  for (auto& [lender, pages] : tenants_.at(tenant).cache.get_replicas().take_unused_pages()) {
+    schedule_action(draw_cache_delay(),
+                    [this, tenant, lender = lender, pages = std::move(pages)](ServerProcess&) {
+                      run_step([tenant, lender, pages](Tracker& tracker, TimePoint now) {
+                        tracker.on_remote_pages_released(tenant, lender, pages, now);
+                      });
+                    });
+  }
 }
 
 ModelCache* ServerProcess::find_cache(TenantId tenant) {
@@ -190,7 +213,8 @@ void ServerProcess::apply_effect(const effect::StartTenant& effect) {
 }
 
 void ServerProcess::apply_effect(const effect::StopTenant& effect) {
-  require_condition(get_cache(effect.tenant).get_remote_pages().empty(),
+  require_condition(get_cache(effect.tenant).get_remote_pages().empty() &&
+                        get_cache(effect.tenant).get_replicas().get_page_count() == 0,
                     "{}: tenant {} stops with remote pages", get_node().name, effect.tenant);
   tenants_.at(effect.tenant).is_stopping = true;
   schedule_action(draw_cache_delay(), [this, tenant = effect.tenant](ServerProcess&) {
@@ -230,6 +254,7 @@ void ServerProcess::apply_effect(const effect::ListColdPages& effect) {
 void ServerProcess::apply_effect(const effect::AddRemotePages& effect) {
   require_condition(can_use_lender(effect.lender), "{}: pages are added without a valid lease",
                     get_node().name);
+  get_cache(effect.tenant).get_replicas().set_rack(effect.lender, racks_.at(effect.lender));
   get_cache(effect.tenant).add_remote_pages(effect.lender, effect.pages);
 }
 
@@ -242,17 +267,37 @@ void ServerProcess::apply_effect(const effect::CancelRemoteRelease& effect) {
   get_cache(effect.tenant).cancel_remote_release(effect.lender, effect.page_count);
 }
 
+void ServerProcess::apply_effect(const effect::AddReplicaPages& effect) {
+  require_condition(can_use_lender(effect.lender), "{}: replica pages are added without a valid lease",
+                    get_node().name);
+  ModelReplicas& replicas = get_cache(effect.tenant).get_replicas();
+  replicas.set_rack(effect.lender, racks_.at(effect.lender));
+  replicas.add_pages(effect.lender, effect.pages);
+  return_unused_replicas(effect.tenant);
+}
+
+void ServerProcess::apply_effect(const effect::PromoteReplicaPages& effect) {
+  get_cache(effect.tenant).promote_replica_pages(effect.lender, effect.pages);
+}
+
+void ServerProcess::apply_effect(const effect::LimitReplicaPages& effect) {
+  get_cache(effect.tenant).get_replicas().limit_pages(effect.max_page_count);
+  return_unused_replicas(effect.tenant);
+}
+
 void ServerProcess::apply_effect(const effect::DropRemotePages& effect) {
   get_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages);
 }
 
 void ServerProcess::apply_effect(const effect::SetLeaseDeadline& effect) {
   lease_deadlines_[effect.lender] = effect.deadline;
+  racks_[effect.lender] = effect.rack;
 }
 
 void ServerProcess::apply_effect(const effect::RemoveLender& effect) {
   for (const auto& [id, tenant] : tenants_) {
-    require_condition(!tenant.cache.get_remote_pages().contains(effect.lender),
+    require_condition(!tenant.cache.get_remote_pages().contains(effect.lender) &&
+                          !tenant.cache.get_replicas().list_all_pages().contains(effect.lender),
                       "{}: a lender is removed while tenant '{}' holds its pages", get_node().name,
                       tenant.name);
   }

@@ -78,10 +78,12 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
  private:
   // The action does not run if the process has ended.
   void schedule_action(Duration delay, std::function<void(ServerProcess&)> action);
+  void connect_tracker();
   void schedule_tick();
   Duration draw_cache_delay();
   void schedule_local_release(TenantId tenant);
   void schedule_remote_release(TenantId tenant, Incarnation lender);
+  void return_unused_replicas(TenantId tenant);
   ModelCache* find_cache(TenantId tenant);
   ModelCache& get_cache(TenantId tenant);
   PageUse& get_unused_page(PageIndex page);
@@ -97,6 +99,9 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   void apply_effect(const effect::AddRemotePages& effect);
   void apply_effect(const effect::ReleaseRemotePages& effect);
   void apply_effect(const effect::CancelRemoteRelease& effect);
+  void apply_effect(const effect::AddReplicaPages& effect);
+  void apply_effect(const effect::PromoteReplicaPages& effect);
+  void apply_effect(const effect::LimitReplicaPages& effect);
   void apply_effect(const effect::DropRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
@@ -125,6 +130,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   std::map<Incarnation, TimePoint> lease_deadlines_;
   std::set<std::pair<TenantId, Incarnation>> scheduled_releases_;  // Only with a remote_batch_time.
   std::vector<PageUse> page_uses_;
+  std::map<Incarnation, std::string> racks_;
 };
 
 }  // namespace memtide::sim

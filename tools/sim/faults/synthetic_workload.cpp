@@ -57,6 +57,7 @@ void SyntheticWorkload::draw_phase(TenantLoad& load, uint32_t size_pages, uint32
 }
 
 void SyntheticWorkload::advance_load(TenantLoad& load, const ModelCache& cache, uint32_t page_bytes) {
+  cache.get_replicas().add_to_report(load.report);
   CacheUsage& usage = load.report.usage;
   usage.local_pages = cache.get_local_page_count();
   usage.remote_pages = cache.get_remote_page_count();

@@ -90,6 +90,8 @@ void add_market_options(CLI::App& command, MarketOptions& market) {
   command.add_flag("!--no-thinning", market.thins_offers, "Pursue every offer");
   command.add_flag("!--no-refusal-history", market.tracks_refusals, "Do not back off after many refusals");
   command.add_flag("!--no-shedding", market.sheds_requests, "Keep the offer of a lender with many requests");
+  command.add_flag("!--no-replicas", market.requests_replicas, "Request no replica pages");
+  command.add_flag("!--no-spreading", market.spreads_pages, "Stay with the current lenders and racks");
   command.add_option("--margin", market.margin, "Least ratio of gain to loss")->check(CLI::Range(1.0, 100.0));
 }
 

@@ -52,9 +52,14 @@ struct RunResult {
   double messages = 0;  // Control and gossip, sent by all servers.
   double requests = 0;
   double refused_requests = 0;
-  double peak_lender_requests = 0;  // In one second.
-  uint32_t max_lender_count = 0;    // Of one tenant at any time.
-  double tracker_seconds = 0;       // Time spent in all trackers and in estimate_curve.
+  double peak_lender_requests = 0;  // In one second, with those for replicas.
+  double replica_requests = 0;
+  // Summed over the seconds.
+  double remote_pages = 0;
+  double replica_pages = 0;
+  double largest_lease_pages = 0;  // Of each tenant.
+  uint32_t max_lender_count = 0;   // Of one tenant at any time.
+  double tracker_seconds = 0;      // Time spent in all trackers and in estimate_curve.
 
   std::vector<TenantOutcome> tenants;  // In the order of the model.
 

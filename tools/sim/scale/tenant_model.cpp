@@ -41,6 +41,7 @@ std::vector<PageIndex> TenantModel::set_target_page_count(uint32_t page_count) {
 void TenantModel::add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages) {
   std::vector<LeasedPage>& held = remote_pages_[lender];
   held.insert(held.end(), pages.begin(), pages.end());
+  replicas_.set_first_page_count(lender, held.size());
   const auto lender_count =
       std::ranges::count_if(remote_pages_, [](const auto& entry) { return !entry.second.empty(); });
   max_lender_count_ = std::max(max_lender_count_, static_cast<uint32_t>(lender_count));
@@ -49,6 +50,7 @@ void TenantModel::add_remote_pages(Incarnation lender, std::span<const LeasedPag
 
 std::vector<LeasedPage> TenantModel::release_remote_pages(Incarnation lender, uint32_t page_count) {
   std::vector<LeasedPage> pages = take_last(remote_pages_[lender], page_count);
+  replicas_.set_first_page_count(lender, remote_pages_[lender].size());
   apply_page_change(-std::ssize(pages));
   return pages;
 }
@@ -57,6 +59,8 @@ void TenantModel::drop_remote_pages(Incarnation lender, std::span<const PageInde
   const absl::flat_hash_set<PageIndex> dropped(pages.begin(), pages.end());
   const size_t dropped_count = std::erase_if(
       remote_pages_[lender], [&](const LeasedPage& page) { return dropped.contains(page.page); });
+  replicas_.remove_pages(lender, pages);
+  replicas_.set_first_page_count(lender, remote_pages_[lender].size(), /*is_loss=*/true);
   apply_page_change(-static_cast<ptrdiff_t>(dropped_count));
 }
 

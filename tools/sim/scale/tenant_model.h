@@ -9,6 +9,7 @@
 
 #include "cluster/core/effects.h"
 #include "market/curve/tenant_report.h"
+#include "tools/sim/faults/model_replicas.h"
 #include "tools/sim/scale/run_result.h"
 #include "tools/sim/scale/scenario.h"
 
@@ -38,6 +39,7 @@ class TenantModel {
   void add_remote_pages(Incarnation lender, std::span<const LeasedPage> pages);
   std::vector<LeasedPage> release_remote_pages(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::span<const PageIndex> pages);
+  ModelReplicas& get_replicas() { return replicas_; }
 
   // Adds the remote hits since the previous call. Each remote page has an equal share.
   void collect_remote_reads(std::map<Incarnation, RemoteReads>& reads_by_lender);
@@ -73,6 +75,7 @@ class TenantModel {
   uint64_t lost_item_count_ = 0;
   uint64_t misordered_item_count_ = 0;
   PageFlow flow_;
+  ModelReplicas replicas_;
 };
 
 }  // namespace memtide::sim::scale

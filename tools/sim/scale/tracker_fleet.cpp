@@ -92,6 +92,17 @@ class ScaleServer {
     get_advanced_tenant(add.tenant).add_remote_pages(add.lender, add.pages);
   }
   void apply_effect(effect::ReleaseRemotePages& release);
+  void apply_effect(effect::AddReplicaPages& add) {
+    tenants_.at(add.tenant)->get_replicas().add_pages(add.lender, add.pages);
+  }
+  void apply_effect(effect::PromoteReplicaPages& promotion) {
+    TenantModel& tenant = get_advanced_tenant(promotion.tenant);
+    tenant.add_remote_pages(promotion.lender,
+                            tenant.get_replicas().remove_pages(promotion.lender, promotion.pages));
+  }
+  void apply_effect(effect::LimitReplicaPages& limit) {
+    tenants_.at(limit.tenant)->get_replicas().limit_pages(limit.max_page_count);
+  }
   void apply_effect(effect::DropRemotePages& drop) {
     get_advanced_tenant(drop.tenant).drop_remote_pages(drop.lender, drop.pages);
   }
@@ -134,6 +145,9 @@ ScaleServer::ScaleServer(const FleetModel& model, uint32_t index, const FleetOpt
   incarnation_ = node.incarnation;
   tracker_ = std::make_unique<Tracker>(TrackerOptions{node, page_count, random_seed},
                                        make_market_policy(random_seed, options.market), get_time());
+  tracker_->set_replica_lister([this](TenantId tenant, Incarnation first_lender, uint32_t max_page_count) {
+    return tenants_.at(tenant)->get_replicas().list_pages(first_lender, max_page_count);
+  });
   require_success(tracker_->apply_settings(settings, get_time()));
   apply_effects();
 }
@@ -161,7 +175,14 @@ void ScaleServer::tick_tracker() {
     report_seconds_ = seconds_;
     for (auto& entry : tenants_) {
       entry.second->advance_to(seconds_);
-      run_timed([&] { tracker_->on_tenant_report(entry.first, entry.second->make_report(), get_time()); });
+      ModelReplicas& replicas = entry.second->get_replicas();
+      for (const auto& [lender, pages] : replicas.take_unused_pages())
+        tracker_->on_remote_pages_released(entry.first, lender, pages, get_time());
+      run_timed([&] {
+        TenantReport report = entry.second->make_report();
+        replicas.add_to_report(report);
+        tracker_->on_tenant_report(entry.first, report, get_time());
+      });
     }
   }
   run_timed([&] { tracker_->run_tick(get_time()); });
@@ -178,7 +199,16 @@ void ScaleServer::sample_counters(double seconds) {
   };
   const double request_count = get_increase(&TrackerCounters::requests_received);
   result_.requests += request_count;
-  result_.peak_lender_requests = std::max(result_.peak_lender_requests, request_count);
+  const double replica_request_count = get_increase(&TrackerCounters::replica_requests_received);
+  result_.replica_requests += replica_request_count;
+  result_.peak_lender_requests =
+      std::max(result_.peak_lender_requests, request_count + replica_request_count);
+  result_.remote_pages += status.lent_pages;
+  result_.replica_pages += status.replica_pages;
+  std::map<std::string_view, uint32_t> largest_leases;
+  for (const LeaseSnapshot& lease : status.borrowed)
+    largest_leases[lease.tenant] = std::max(largest_leases[lease.tenant], lease.page_count);
+  for (const auto& [tenant, page_count] : largest_leases) result_.largest_lease_pages += page_count;
   result_.refused_requests += get_increase(&TrackerCounters::requests_refused);
   result_.messages += get_increase(&TrackerCounters::control_messages_sent) +
                       get_increase(&TrackerCounters::gossip_messages_sent);
@@ -205,6 +235,10 @@ void ScaleServer::add_to_result(RunResult& result) {
   result.misses += result_.misses;
   result.messages += result_.messages;
   result.requests += result_.requests;
+  result.replica_requests += result_.replica_requests;
+  result.remote_pages += result_.remote_pages;
+  result.replica_pages += result_.replica_pages;
+  result.largest_lease_pages += result_.largest_lease_pages;
   result.refused_requests += result_.refused_requests;
   result.peak_lender_requests = std::max(result.peak_lender_requests, result_.peak_lender_requests);
   result.tracker_seconds += result_.tracker_seconds;

@@ -1,0 +1,132 @@
+#include "market/auction/replica_planner.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/arithmetic.h"
+#include "market/auction/bid_codec.h"
+#include "market/auction/herding_limits.h"
+#include "market/auction/lender_selector.h"
+
+namespace memtide {
+namespace {
+
+// Of one tenant at a time. A new lender costs a handshake on each connection, so a round has at most one.
+constexpr size_t kMaxOpenRequests = 4;
+
+struct Host {
+  Incarnation lender = 0;
+  RackId rack = 0;
+  uint32_t page_count = 0;
+  bool is_new = false;
+};
+
+// The tenant's lenders and the others that it may ask, as far as they offer replica pages.
+std::vector<Host> list_hosts(const MarketView& view, TenantId tenant, std::span<const BorrowedLease> leases,
+                             std::span<const ReplicaLease> replica_leases, std::mt19937_64& random) {
+  std::map<Incarnation, uint32_t> current;
+  for (const ReplicaLease& lease : replica_leases) {
+    if (lease.tenant == tenant) current[lease.lender] = lease.lender_supply.replica_pages;
+  }
+  for (const BorrowedLease& lease : leases) {
+    if (lease.tenant == tenant)
+      current[lease.lender] = lease.pending_recall_pages > 0 ? 0 : lease.lender_supply.replica_pages;
+  }
+  std::vector<Host> hosts;
+  for (const auto& [lender, page_count] : current) {
+    if (page_count > 0) hosts.push_back({lender, view.get_rack(lender), page_count, false});
+  }
+  if (current.size() >= kMaxLendersPerTenant) return hosts;
+  std::vector<Offer> offers = view.get_offers();
+  remove_rare_replica_offers(offers, view.get_member_count(), random);
+  for (const Offer& offer : offers) {
+    if (offer.supply.replica_pages > 0 && !current.contains(offer.lender))
+      hosts.push_back({offer.lender, view.get_rack(offer.lender), offer.supply.replica_pages, true});
+  }
+  return hosts;
+}
+
+}  // namespace
+
+void request_replicas(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases,
+                      std::mt19937_64& random) {
+  const TenantId tenant = account.get_state().id;
+  if (account.get_missing_replicas().empty()) return;
+  const std::vector<ReplicaLease> replica_leases = market.get_replica_leases();
+  if (std::ranges::any_of(replica_leases, [&](const ReplicaLease& lease) {
+        return lease.tenant == tenant && lease.requested_pages > 0;
+      }))
+    return;
+  std::map<RackId, uint32_t> missing_pages;
+  for (const auto& [lender, page_count] : account.get_missing_replicas())
+    missing_pages[market.get_rack(lender)] += page_count;
+
+  std::vector<Host> hosts = list_hosts(market, tenant, leases, replica_leases, random);
+  std::ranges::shuffle(hosts, random);
+  std::ranges::stable_sort(hosts, {}, &Host::is_new);
+  size_t request_count = 0;
+  for (const Host& host : hosts) {
+    uint32_t page_count = 0;
+    for (auto& [rack, missing_count] : missing_pages) {
+      const uint32_t count = rack == host.rack ? 0 : std::min(missing_count, host.page_count - page_count);
+      missing_count -= count;
+      page_count += count;
+    }
+    if (page_count == 0) continue;
+    if (market.request_replica_pages(tenant, host.lender, page_count) == 0 || host.is_new ||
+        ++request_count == kMaxOpenRequests)
+      return;
+  }
+}
+
+void limit_replica_lenders(Market& market, TenantId tenant, std::span<const BorrowedLease> leases) {
+  std::set<Incarnation> first_lenders;
+  for (const BorrowedLease& lease : leases) {
+    if (lease.tenant == tenant && lease.page_count > 0) first_lenders.insert(lease.lender);
+  }
+  std::vector<ReplicaLease> others = market.get_replica_leases();
+  std::erase_if(others, [&](const ReplicaLease& lease) {
+    return lease.tenant != tenant || first_lenders.contains(lease.lender);
+  });
+  std::ranges::stable_sort(others, std::greater(), &ReplicaLease::page_count);
+  for (size_t index = subtract_saturating(kMaxLendersPerTenant, first_lenders.size()); index < others.size();
+       ++index)
+    market.end_replica_lease(tenant, others[index].lender);
+}
+
+uint32_t promote_replicas(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases,
+                          Incarnation first_lender, uint32_t page_count) {
+  if (page_count == 0) return 0;
+  const TenantState& state = account.get_state();
+  uint32_t requested_pages = 0;
+  uint32_t deferred_pages = 0;
+  const std::vector<ReplicaLease> replica_leases = market.get_replica_leases();
+  for (const auto& [lender, pages] : market.list_replica_pages(state.id, first_lender, page_count)) {
+    const auto is_busy = [&, lender = lender](const ReplicaLease& other) {
+      return other.tenant == state.id && other.lender == lender && other.has_open_request;
+    };
+    if (std::ranges::any_of(replica_leases, is_busy)) {
+      deferred_pages += pages.size();
+      continue;
+    }
+    const auto lease = std::ranges::find_if(leases, [&, lender = lender](const BorrowedLease& other) {
+      return other.tenant == state.id && other.lender == lender;
+    });
+    // The pages are empty ones to their lender, so credit buys them. They hold items from the start.
+    const uint32_t lease_pages = lease == leases.end() ? 0 : lease->page_count;
+    LeaseBid bid{.asks = slice_asks(account.get_valuation().asks, state, lease_pages),
+                 .bids = slice_bids(account.get_valuation().bids, account.get_position() + requested_pages,
+                                    pages.size()),
+                 .price_limit = kColdPrice,
+                 .demand_seconds = account.get_demand_seconds()};
+    bid.bids.raise_prices(pages.size(), kCreditPrice);
+    bid.asks.raise_prices(lease_pages + pages.size(), kCreditPrice);
+    requested_pages += market.promote_replica_pages(state.id, lender, pages, first_lender, encode_bid(bid),
+                                                    {"replica promoted"});
+  }
+  return requested_pages + deferred_pages;
+}
+
+}  // namespace memtide

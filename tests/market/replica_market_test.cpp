@@ -1,0 +1,141 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+#include "tests/market/test_fleet.h"
+
+namespace memtide {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Server 0 borrows. The lenders 1 and 2 share a rack, and so do 3 and 4, and so on.
+class ReplicaMarketTest : public testing::Test {
+ protected:
+  void borrow_pages(size_t lender_count, uint32_t page_count) {
+    for (size_t server = 1; server <= lender_count; ++server) {
+      lenders_.push_back(&fleet_.add_empty_tenant(server));
+      fleet_.set_rack(server, std::to_string((server - 1) / 2));
+    }
+    fleet_.run_for(3s);
+    borrower_.start_writes(kTestTenantPages + page_count, 6s);
+    fleet_.run_for(12s);
+  }
+
+  TenantSnapshot get_borrower() const { return fleet_.get_status(0).tenants[0]; }
+
+  uint64_t sum_counter(uint64_t TrackerCounters::* counter) const {
+    uint64_t sum = 0;
+    for (size_t server = 1; server <= lenders_.size(); ++server)
+      sum += fleet_.get_status(server).counters.*counter;
+    return sum;
+  }
+
+  TestFleet fleet_{TradingMode::kFleet, 1h};
+  TestTenant& borrower_ = fleet_.add_empty_tenant(0);
+  std::vector<TestTenant*> lenders_;
+};
+
+TEST_F(ReplicaMarketTest, WithoutReplicasNoRackOrLenderHoldsMuchMoreThanItsShare) {
+  borrow_pages(8, 80);
+  ASSERT_EQ(get_borrower().replica_pages, 0);
+  for (size_t server = 1; server <= 8; server += 2) {
+    EXPECT_LE(fleet_.get_status(server).lent_pages + fleet_.get_status(server + 1).lent_pages,
+              get_borrower().remote_pages / 3);
+    EXPECT_LE(std::max(fleet_.get_status(server).lent_pages, fleet_.get_status(server + 1).lent_pages),
+              get_borrower().remote_pages / 5);
+  }
+}
+
+TEST_F(ReplicaMarketTest, AReservationIsSpreadToo) {
+  borrow_pages(16, 0);
+  fleet_.reserve_pages(borrower_, kTestTenantPages + 160);
+  fleet_.run_for(1s);
+  ASSERT_EQ(borrower_.get_pages(), kTestTenantPages + 160);
+  for (size_t server = 1; server <= 16; server += 2) {
+    EXPECT_LE(fleet_.get_status(server).lent_pages + fleet_.get_status(server + 1).lent_pages, 160 / 4);
+  }
+}
+
+TEST_F(ReplicaMarketTest, EachPageGetsAReplicaAndIsStillOffered) {
+  borrower_.enable_replicas();
+  borrow_pages(6, 50);
+  EXPECT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
+  for (size_t server = 1; server <= 6; ++server) {
+    const StatusSnapshot status = fleet_.get_status(server);
+    EXPECT_GE(status.supply.idle_pages + status.lent_pages, kTestTenantPages - kTestFloorPages);
+  }
+}
+
+TEST_F(ReplicaMarketTest, NoReplicaIsRequestedInTheRackOfItsFirstCopy) {
+  borrower_.enable_replicas();
+  borrow_pages(2, 20);
+  ASSERT_GT(get_borrower().remote_pages, 0);
+  EXPECT_EQ(sum_counter(&TrackerCounters::replica_requests_received), 0);
+}
+
+TEST_F(ReplicaMarketTest, ColdItemsYieldToNoReplica) {
+  borrower_.enable_replicas();
+  TestTenant& full = fleet_.add_tenant(3);
+  fleet_.reload_tenant(full, [](TenantSettings& settings) { settings.idle_age = 1s; });
+  borrow_pages(2, 20);
+  ASSERT_GT(fleet_.get_status(3).supply.idle_pages, 0);
+  EXPECT_EQ(fleet_.get_status(3).replica_pages, 0);
+}
+
+TEST_F(ReplicaMarketTest, ADrainPromotesTheReplicasAndRedundancyReturns) {
+  borrower_.enable_replicas();
+  borrow_pages(8, 50);
+  const uint32_t lent_pages = fleet_.get_status(1).lent_pages + fleet_.get_status(2).lent_pages;
+  const uint64_t granted_pages = sum_counter(&TrackerCounters::granted_pages);
+  ASSERT_GT(lent_pages, 8);
+  for (const size_t server : {1, 2})
+    fleet_.run_step(server, [](Tracker& tracker, TimePoint now) { tracker.start_open_ended_drain(now); });
+  fleet_.run_for(100ms);
+  EXPECT_EQ(fleet_.get_status(1).lent_pages + fleet_.get_status(2).lent_pages, 0);
+  EXPECT_GE(sum_counter(&TrackerCounters::promoted_pages), lent_pages / 2);  // It had spare pages.
+  EXPECT_EQ(sum_counter(&TrackerCounters::promoted_pages),
+            sum_counter(&TrackerCounters::granted_pages) - granted_pages);
+  fleet_.run_for(10s);
+  EXPECT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
+  EXPECT_EQ(borrower_.get_evicted_pages(), 0);
+}
+
+TEST_F(ReplicaMarketTest, TheReplicasOfRecalledPagesArePromotedAtOnce) {
+  borrower_.enable_replicas();
+  borrow_pages(6, 50);
+  uint32_t recalled_pages = 0;
+  for (const size_t server : {1, 2}) {
+    fleet_.run_step(server, [&](Tracker& tracker, TimePoint now) {
+      recalled_pages += tracker.recall_lent_pages(kUnlimitedPages, now);
+    });
+  }
+  fleet_.run_for(100ms);
+  ASSERT_GT(recalled_pages, 0);
+  EXPECT_EQ(sum_counter(&TrackerCounters::promoted_pages), recalled_pages);
+}
+
+TEST_F(ReplicaMarketTest, ASurgeOfAllOwnersEvictsNothingAndCausesNoStorm) {
+  borrower_.enable_replicas();
+  borrow_pages(8, 60);
+  const uint64_t request_count = sum_counter(&TrackerCounters::replica_requests_received);
+  for (TestTenant* lender : lenders_) lender->start_writes(38, 6s);
+  fleet_.run_for(30s);
+  EXPECT_GT(sum_counter(&TrackerCounters::revoked_replica_pages), 30);
+  EXPECT_LE(sum_counter(&TrackerCounters::replica_requests_received) - request_count, 2 * lenders_.size());
+  for (const TestTenant* lender : lenders_) EXPECT_EQ(lender->get_evicted_pages(), 0);
+  EXPECT_EQ(borrower_.get_evicted_pages(), 0);
+}
+
+TEST_F(ReplicaMarketTest, ABorrowerGrowsIntoThePagesOfItsOwnReplicas) {
+  borrower_.enable_replicas();
+  borrow_pages(4, 50);
+  borrower_.start_writes(120, 10s);
+  fleet_.run_for(12s);
+  EXPECT_GT(get_borrower().remote_pages, 170);
+  EXPECT_EQ(borrower_.get_evicted_pages(), 0);
+}
+
+}  // namespace
+}  // namespace memtide
