@@ -13,6 +13,7 @@
 #include "base/statistics/cache_statistics.h"
 #include "base/statistics/connection_counters.h"
 #include "base/statistics/latency_histogram.h"
+#include "base/statistics/warming_status.h"
 #include "cluster/core/snapshots.h"
 #include "config/config.h"
 #include "migration/handover/envelope.h"
@@ -24,6 +25,7 @@ struct CacheSnapshot {
   CacheUsage usage;
   ConnectionCounters connections;
   LatencyByTier latency;
+  std::optional<WarmingStatus> warming;
   Duration maintenance_cpu_time{};
   uint64_t peer_sent_bytes = 0;      // Pages that were written to lenders.
   uint64_t peer_received_bytes = 0;  // Items and pages that were read from lenders.

@@ -236,6 +236,28 @@ void add_cache_metrics(MetricSet& metrics, const std::string& tenant, const Cach
     metrics.add_counter(counter.name, counter.help, cache.counters[counter.source], labels);
 }
 
+void add_warming_metrics(MetricSet& metrics, const std::string& tenant, const WarmingStatus& warming) {
+  const Labels labels = {{"tenant", tenant}};
+  for (size_t state = 0; state < kWarmingStateNames.size(); ++state) {
+    metrics.add_gauge("tenant_warming_state", "1 for the present state of warm_from.",
+                      state == static_cast<size_t>(warming.state) ? 1 : 0,
+                      {{"tenant", tenant}, {"state", std::string(kWarmingStateNames[state])}});
+  }
+  metrics.add_gauge("tenant_warming_source_items", "Items at the source.",
+                    static_cast<double>(warming.source_items), labels);
+  metrics.add_counter("tenant_warming_copied_items", "Items copied in the background.", warming.copied_items,
+                      labels);
+  metrics.add_counter("tenant_warming_read_through_hits", "Absent keys that the source had.",
+                      warming.read_through_hits, labels);
+  metrics.add_counter("tenant_warming_read_through_misses", "Absent keys that the source lacked too.",
+                      warming.read_through_misses, labels);
+  metrics.add_counter("tenant_warming_invalidations", "Deletes and flushes that the source has confirmed.",
+                      warming.invalidations, labels);
+  metrics.add_counter("tenant_warming_foreign_writes",
+                      "Writes of other clients at the source since the cutover.", warming.foreign_writes,
+                      labels);
+}
+
 void add_resource_metrics(MetricSet& metrics, const std::string& tenant, const CacheSnapshot& cache) {
   const ConnectionCounters& connections = cache.connections;
   for (size_t state = 0; state < kRequestStateNames.size(); ++state) {
@@ -283,6 +305,7 @@ std::string format_metrics(const ServerSnapshot& snapshot, const Config& config,
   for (const auto& [tenant, cache] : snapshot.caches) {
     add_cache_metrics(metrics, tenant, cache);
     add_resource_metrics(metrics, tenant, cache);
+    if (cache.warming) add_warming_metrics(metrics, tenant, *cache.warming);
   }
   return metrics.serialize_families();
 }

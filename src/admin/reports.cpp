@@ -64,6 +64,20 @@ json describe_request_states(const RecentActivity& activity) {
   return rates;
 }
 
+json describe_warming(const std::optional<WarmingStatus>& warming) {
+  if (!warming) return nullptr;
+  return {{"source", warming->source},
+          {"state", kWarmingStateNames[static_cast<size_t>(warming->state)]},
+          {"last_error", warming->last_error},
+          {"source_items", warming->source_items},
+          {"listed_keys", warming->listed_keys},
+          {"copied_items", warming->copied_items},
+          {"read_through_hits", warming->read_through_hits},
+          {"read_through_misses", warming->read_through_misses},
+          {"invalidations", warming->invalidations},
+          {"foreign_writes", warming->foreign_writes}};
+}
+
 json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapshot, const History& history) {
   const auto cache = snapshot.caches.find(tenant.settings.name);
   const CacheUsage usage = cache != snapshot.caches.end() ? cache->second.usage : CacheUsage{};
@@ -96,6 +110,7 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
       {"compression_saved_bytes", usage.compression_saved_bytes},
       {"lender_survival_share", cache != snapshot.caches.end() ? cache->second.lender_survival_share : 1},
       {"rack_survival_share", cache != snapshot.caches.end() ? cache->second.rack_survival_share : 1},
+      {"warming", describe_warming(cache != snapshot.caches.end() ? cache->second.warming : std::nullopt)},
       {"marginal_utility", tenant.prices.gain},
       {"marginal_loss", tenant.prices.loss},
       {"hit_ratio", rates.gets > 0 ? json(round_estimate(1 - rates.misses / rates.gets)) : json()},

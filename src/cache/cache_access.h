@@ -24,6 +24,7 @@
 #include <span>
 
 #include "cache/access/access_state.h"
+#include "cache/access/read/item_lister.h"
 #include "cache/access/read/plain_get_executor.h"
 #include "cache/access/read/prefetch.h"
 #include "cache/cache.h"
@@ -95,6 +96,18 @@ class CacheAccess {
                                      size_t byte_count, absl::FunctionRef<bool(std::span<char>)> fill);
   std::optional<size_t> append_value(PartialValue& partial_value, const Operation& operation,
                                      std::string_view bytes);
+
+  // Visits the next few items, and returns kOk, kNeedsRemoteRead, kWouldBlock while a lender is silent, or
+  // kNotFound at the end. The keys are valid as long as a large value is. See ItemLister.
+  Status list_items(ListingCursor& cursor, ItemLister::Visitor visit) {
+    return ItemLister(context_, remote_reader_).list_items(cursor, visit);
+  }
+  // As start_remote_reads, for the next items of `cursor`.
+  void start_listing_reads(const ListingCursor& cursor, size_t max_bytes, PageReader& reader,
+                           std::function<void()> on_complete) {
+    ItemLister(context_, remote_reader_)
+        .start_listing_reads(cursor, max_bytes, reader, std::move(on_complete));
+  }
 
   // Removes all items, now if `delay` is 0, and otherwise at that time.
   void flush_items(ClientExpiry delay);

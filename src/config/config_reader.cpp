@@ -197,6 +197,9 @@ class ConfigReader {
                         "unix_socket",
                         "unix_socket_mode",
                         "read_only_users",
+                        "warm_from",
+                        "warm_timeout",
+                        "warm_bandwidth",
                         "allow_flush"});
     reader.require_keys({"name", "listen", "size"});
     TenantConfig& tenant = config_.tenants.emplace_back();
@@ -221,8 +224,25 @@ class ConfigReader {
     reader.read_value("compression", tenant.compresses_values, parse_compression);
     reader.read_value("replicas", tenant.uses_replicas,
                       [](const std::string& text) { return parse_auto_or_off("replicas", text); });
+    read_warming(reader, tenant);
     read_unix_socket(reader, tenant);
     read_tenant_access(reader, tenant);
+  }
+
+  static void read_warming(TableReader& reader, TenantConfig& tenant) {
+    reader.read_value("warm_from", tenant.warm_from, [&](const std::string& text) {
+      return parse_host_port(text).and_then([&](HostPort source) -> Result<HostPort> {
+        const bool may_be_local = !is_wildcard(tenant.listen.host) || is_loopback(source.host);
+        if (is_wildcard(source.host)) return make_error("{} is no server's address", source.host);
+        if (source.port == tenant.listen.port && may_be_local &&
+            do_hosts_overlap(source.host, tenant.listen.host))
+          return make_error("a tenant cannot warm from its own `listen` address");
+        return source;
+      });
+    });
+    reader.read_value("warm_timeout", tenant.warm_timeout, restrict_range(parse_duration, "100ms", "10m"));
+    reader.read_value("warm_bandwidth", tenant.warm_bandwidth,
+                      restrict_range(parse_rate, "16KiB/s", "1TiB/s"));
   }
 
   void read_unix_socket(TableReader& reader, TenantConfig& tenant) {

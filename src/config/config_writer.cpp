@@ -84,6 +84,11 @@ toml::table to_table(const TenantConfig& tenant) {
   if (tenant.idle_age) table.insert("idle_age", format_exact_duration(*tenant.idle_age));
   if (tenant.max_client_bandwidth)
     table.insert("max_client_bandwidth", format_exact_size(*tenant.max_client_bandwidth) + "/s");
+  if (tenant.warm_from) table.insert("warm_from", to_string(*tenant.warm_from));
+  if (tenant.warm_timeout != TenantConfig().warm_timeout)
+    table.insert("warm_timeout", format_exact_duration(tenant.warm_timeout));
+  if (tenant.warm_bandwidth != TenantConfig().warm_bandwidth)
+    table.insert("warm_bandwidth", format_exact_size(tenant.warm_bandwidth) + "/s");
   if (!tenant.allow.empty()) table.insert("allow", to_string_array(tenant.allow));
   insert_path(table, "password_file", tenant.password_file);
   if (!tenant.allows_flush) table.insert("allow_flush", false);

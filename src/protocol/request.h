@@ -35,6 +35,7 @@ enum class RequestType : uint8_t {
   // Control requests, which the session executes. Their opcode is kNone.
   kFlush,         // The operation's `expiry` is the delay.
   kStatistics,    // `text` names the group.
+  kDump,          // `text` is the last line of the reply. See encode_listed_item.
   kAuthenticate,  // The operation's `key` is the user and its `value` the password.
 };
 

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "protocol/binary_codec.h"
+#include "protocol/key_dump.h"
 #include "protocol/limits.h"
 #include "protocol/meta_codec.h"
 #include "protocol/text_syntax.h"
@@ -264,6 +265,13 @@ bool decode_administration(DecodeContext& context, std::string_view name, const 
   if (name == "quit" || line.arguments.find(" HTTP/") != std::string_view::npos) {
     context.state.is_closed = true;
     return add_fixed_reply(context, line, {}, /*is_quiet=*/true);
+  }
+  if (name == "lru_crawler") {
+    const Arguments arguments(line.arguments);
+    context.input.remove_prefix(line.total_bytes);
+    context.batch.add_request(
+        decode_crawler_command(arguments.tokens[0], arguments.count == 2 ? arguments.tokens[1] : ""));
+    return true;
   }
   return may_have_data_block(name, line) ? close_with_error(context, kUnknownCommand)
                                          : add_fixed_reply(context, line, kUnknownCommand);

@@ -42,7 +42,7 @@ void encode_get_reply(const Request& request, const Operation& operation, const 
 }
 
 [[gnu::noinline]] std::string_view get_reply_line(const Request& request, const OperationResult& result) {
-  if (request.type == RequestType::kTextFixedReply) {
+  if (request.type == RequestType::kTextFixedReply || request.type == RequestType::kDump) {
     return request.text;
   }
   if (request.type == RequestType::kAuthenticate && result.status != Status::kOk) {

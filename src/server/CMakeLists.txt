@@ -15,5 +15,5 @@ memtide_add_library(server
     upgrade/handover_check.cpp
     upgrade/suspension.cpp
     upgrade/upgrader.cpp
-  DEPENDS memtide_admin memtide_frontend memtide_server_control memtide_transport)
+  DEPENDS memtide_admin memtide_frontend memtide_migration_warming memtide_server_control memtide_transport)
 target_compile_definitions(memtide_server PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")

@@ -49,10 +49,15 @@ ControlLoop::ControlLoop(std::shared_ptr<const Config> config, const Envelope* e
       populator_(arena_) {}
 
 Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<const Config>& config,
-                                                        const SavedState& state) {
+                                                        const SavedState& state,
+                                                        std::unique_ptr<WarmingService> warming) {
   Result<TenantSockets> sockets = open_tenant_sockets(*config, {}, ReloadMode::kApply);
   if (!sockets) return tl::unexpected(sockets.error());
+  // After the sockets, so that a second start by mistake leaves the running server's file alone.
+  if (Result<> prepared = warming->prepare_config(*config); !prepared)
+    return tl::unexpected(prepared.error());
   std::unique_ptr<ControlLoop> control(new ControlLoop(config, nullptr));
+  control->warming_ = std::move(warming);
   control->sockets_ = std::move(*sockets);
   return control->start_serving(nullptr, [&] { return control->start_empty_tenants(state); }).map([&] {
     return std::move(control);
@@ -60,8 +65,12 @@ Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<co
 }
 
 Result<std::unique_ptr<ControlLoop>> ControlLoop::resume(const std::shared_ptr<const Config>& config,
-                                                         const Handover& handover) {
+                                                         const Handover& handover,
+                                                         std::unique_ptr<WarmingService> warming) {
+  if (Result<> prepared = warming->prepare_config(*config); !prepared)
+    return tl::unexpected(prepared.error());
   std::unique_ptr<ControlLoop> control(new ControlLoop(config, &handover.envelope));
+  control->warming_ = std::move(warming);
   for (const auto& [tenant, endpoint] : handover.envelope.endpoints)
     control->sockets_[tenant] = adopt_listeners(endpoint.listeners);
   return control->start_serving(&handover.envelope, [&] { return control->restore_tenants(handover); })
@@ -104,7 +113,10 @@ Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, R
                         return open_tenant_sockets(*next, sockets_, mode);
                       }).and_then([&](TenantSockets sockets) {
     const int added_count = count_descriptors(sockets) - count_descriptors(sockets_);
-    return frontend_->check_free_descriptors(added_count).map([&] {
+    const auto prepare_warming = [&] {
+      return mode == ReloadMode::kApply ? warming_->prepare_config(*next) : Result<>();
+    };
+    return frontend_->check_free_descriptors(added_count).and_then(prepare_warming).map([&] {
       if (mode == ReloadMode::kDryRun) return;
       frontend_->take_descriptors(added_count);
       divert_replaced_sockets(sockets_, sockets);
@@ -180,7 +192,7 @@ Result<> ControlLoop::open_components(const Envelope* envelope) {
   frontend_->take_descriptors(endpoint_count);
   tenants_ = std::make_unique<TenantSet>(TenantResources{arena_, transport_->get_page_transfer(), *frontend_,
                                                          maintenance_, node.worker_threads, start_time_,
-                                                         metadata_budget_});
+                                                         metadata_budget_, *warming_});
   return {};
 }
 

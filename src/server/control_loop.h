@@ -39,10 +39,12 @@ class ControlLoop final : private ControlPlane::Host {
 
   // Returns once every tenant is served.
   static Result<std::unique_ptr<ControlLoop>> start(const std::shared_ptr<const Config>& config,
-                                                    const SavedState& state);
+                                                    const SavedState& state,
+                                                    std::unique_ptr<WarmingService> warming);
   // Likewise, but continues where the previous program has stopped.
   static Result<std::unique_ptr<ControlLoop>> resume(const std::shared_ptr<const Config>& config,
-                                                     const Handover& handover);
+                                                     const Handover& handover,
+                                                     std::unique_ptr<WarmingService> warming);
   // Returns all leases, waits up to 1 s for those messages to be sent, and stops every thread.
   ~ControlLoop();
   ControlLoop(const ControlLoop&) = delete;
@@ -56,6 +58,8 @@ class ControlLoop final : private ControlPlane::Host {
   // Requires a Suspension. Fills this object's fields of `envelope`, and returns Handover::parts.
   Result<std::vector<std::string>> save_state(Envelope& envelope);
   int get_arena_descriptor() const { return arena_.get_descriptor(); }
+
+  const WarmingService& get_warming() const { return *warming_; }
 
   // The size up to which the pool can grow.
   uint64_t get_reserved_pool_bytes() const {
@@ -125,6 +129,7 @@ class ControlLoop final : private ControlPlane::Host {
   std::shared_ptr<const Config> config_;
   const Incarnation incarnation_;
   const TimePoint start_time_;
+  std::unique_ptr<WarmingService> warming_;
   PageArena arena_;
   const std::shared_ptr<MetadataBudget> metadata_budget_ = std::make_shared<MetadataBudget>();
   std::atomic<size_t> posted_task_count_{0};  // Of post_task, until they have run.

@@ -38,17 +38,37 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
 
 RunningTenant::~RunningTenant() {
   endpoint_.reset();
+  warming_.reset();  // It lets all requests pass, so the connections go first.
   resources_.maintenance.cancel_job(*job_);
 }
 
 void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
   managed_->apply_config(config);
+  const bool is_first_config = !endpoint_;
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, managed_->get_cache());
   } else if (config != endpoint_config_) {
     endpoint_->update_config(config);
   }
+  if (config.warm_from != endpoint_config_.warm_from) {
+    // A tenant starts with items only after an upgrade.
+    replace_warming(config, is_first_config && get_cache().get_usage(Clock::now()).item_count > 0);
+  } else if (warming_ && config != endpoint_config_) {
+    warming_->update_config(config);
+  }
   endpoint_config_ = config;
+}
+
+// WarmingService::prepare_config has recorded the end of the previous source.
+void RunningTenant::replace_warming(const TenantConfig& config, bool is_resumed) {
+  warming_.reset();
+  if (!config.warm_from) return endpoint_->set_warming_port(nullptr);
+  WorkerExecutor executor = endpoint_->get_executor();
+  warming_ = std::make_unique<TenantWarming>(
+      resources_.warming, config, resources_.arena.get_page_bytes(),
+      CacheUpdater::Environment{get_cache(), executor.worker_index, std::move(executor.post_task)});
+  endpoint_->set_warming_port(warming_->get_port());
+  warming_->start_warming(is_resumed);
 }
 
 void RunningTenant::release_addresses(const ListeningSockets& next) {

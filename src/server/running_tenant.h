@@ -8,6 +8,7 @@
 
 #include "config/resource_limits.h"
 #include "frontend/frontend.h"
+#include "migration/warming/tenant_warming.h"
 #include "server/control/managed_cache.h"
 #include "server/maintenance_pool.h"
 
@@ -22,6 +23,7 @@ struct TenantResources {
   uint32_t worker_count;
   TimePoint start_time;
   const std::shared_ptr<MetadataBudget>& metadata_budget;
+  WarmingService& warming;
   std::shared_ptr<ReplicationBudget> replication_budget =
       std::make_shared<ReplicationBudget>(count_available_cpus());
 };
@@ -49,6 +51,9 @@ class RunningTenant {
   TenantEndpoint& get_endpoint() const { return *endpoint_; }
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const { return endpoint_ ? endpoint_->get_latency() : LatencyByTier(); }
+  std::optional<WarmingStatus> get_warming_status() const {
+    return warming_ ? std::optional(warming_->get_status()) : std::nullopt;
+  }
   Duration get_maintenance_cpu_time() const { return job_->get_cpu_time(); }
   const ObservedPageTransfer& get_transfer() const { return managed_->get_transfer(); }
 
@@ -57,12 +62,15 @@ class RunningTenant {
  private:
   // Returns true if more work is ready.
   bool run_maintenance_step() const;
+  // `is_resumed` is that of TenantWarming::start_warming.
+  void replace_warming(const TenantConfig& config, bool is_resumed);
 
   const TenantResources resources_;
   std::atomic<bool> has_started_{false};  // Set once `managed_` is.
   std::shared_ptr<MaintenancePool::Job> job_;
   std::unique_ptr<ManagedCache> managed_;
   std::unique_ptr<TenantEndpoint> endpoint_;
+  std::unique_ptr<TenantWarming> warming_;
   TenantConfig endpoint_config_;
   ListeningSockets sockets_;
 };

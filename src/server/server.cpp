@@ -46,6 +46,7 @@ CacheSnapshot make_cache_snapshot(const RunningTenant& tenant, TimePoint now) {
           .usage = tenant.get_cache().get_usage(now),
           .connections = connections,
           .latency = tenant.get_latency(),
+          .warming = tenant.get_warming_status(),
           .maintenance_cpu_time = tenant.get_maintenance_cpu_time(),
           .peer_sent_bytes = tenant.get_transfer().get_written_bytes(),
           .peer_received_bytes = tenant.get_transfer().get_read_bytes() + connections.remote_read_bytes,
@@ -84,6 +85,11 @@ Result<> check_renames(const Config& current, const Config& next, const ReloadRe
   return {};
 }
 
+bool starts_warming(const TenantConfig& next, const CacheSnapshot& cache, const WarmingFile& file) {
+  return next.warm_from && !file.has_ended(next) &&
+         (!cache.warming || cache.warming->source != to_string(*next.warm_from));
+}
+
 }  // namespace
 
 Result<Config> load_config_until_stopped(const std::filesystem::path& path) {
@@ -117,11 +123,12 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   auto loaded = call_until_stopped([shared_config, config_path] {
     auto store = std::make_unique<StateStore>(*shared_config, config_path);
     SavedState state = store->load_state();
-    return std::pair(std::move(store), std::move(state));
+    return std::tuple(std::move(store), std::move(state),
+                      std::make_unique<WarmingService>(*shared_config, config_path));
   });
   if (!loaded) return make_error("the server is stopping, and its state or usage file is not read yet");
-  auto& [store, state] = *loaded;
-  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state);
+  auto& [store, state, warming] = *loaded;
+  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state, std::move(warming));
   if (!control) return tl::unexpected(control.error());
   std::unique_ptr<Server> server(
       new Server(shared_config, config_path, std::move(store), std::move(*control)));
@@ -136,7 +143,8 @@ Result<std::unique_ptr<Server>> Server::resume(const Handover& handover,
   if (!restored) return tl::unexpected(restored.error());
   const auto config = std::make_shared<const Config>(std::move(*restored));
   set_log_level(config->node.log_level);
-  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::resume(config, handover);
+  Result<std::unique_ptr<ControlLoop>> control =
+      ControlLoop::resume(config, handover, std::make_unique<WarmingService>(*config, config_path));
   if (!control) return tl::unexpected(control.error());
   const Duration pause = Clock::now() - envelope.pause_time;
   auto store = call_until_stopped(
@@ -161,6 +169,10 @@ void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) 
   upgrades_.run_command([&](const UpgradeCommand& command) {
     const std::scoped_lock lock(reload_mutex_);
     const std::shared_ptr<const Config> config = get_config();
+    // The new program reads that file only after the commit.
+    if (Result<> readable = WarmingService(*config, config_path_).get_file().check_readable(*config);
+        !readable)
+      return readable.error();
     log_event(LogLevel::kInfo, "upgrade_started", "program={:?}", get_program_path().string());
     Envelope envelope{.last_reload_failed = last_reload_failed_,
                       .command = command,
@@ -230,11 +242,23 @@ Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& n
   const std::shared_ptr<const Config> current = get_config();
   ReloadReport report{.path = std::filesystem::absolute(config_path_).string(),
                       .changes = describe_changes(*current, *next)};
+  Result<> keeps_items;
   for (const auto& [name, cache] : get_snapshot().caches) {
-    if (std::ranges::count(next->tenants, name, &TenantConfig::name) == 0)
+    const auto tenant = std::ranges::find(next->tenants, name, &TenantConfig::name);
+    if (tenant == next->tenants.end()) {
       report.removed_tenants.push_back({name, cache.usage.item_count});
+    } else if (cache.usage.item_count > 0 &&
+               starts_warming(*tenant, cache, control_->get_warming().get_file())) {
+      report.changes.push_back(
+          fmt::format("tenant {:?}: the new warm_from discards its {} items", name, cache.usage.item_count));
+      keeps_items = make_error(
+          "a new warm_from would empty tenant {:?}, whose {} items may differ from the source's; run "
+          "`memtide reload --force`",
+          name, cache.usage.item_count);
+    }
   }
   return check_reloadable(*current, *next)
+      .and_then([&] { return is_forced ? Result<>() : keeps_items; })
       .and_then([&] { return is_forced ? Result<>() : check_renames(*current, *next, report); })
       .and_then([&] { return control_->reload_config(next, mode); })
       .map([&] {

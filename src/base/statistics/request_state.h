@@ -14,7 +14,7 @@ enum class RequestState : uint8_t {
   kRemoteRead,    // Reads from a lender are in flight.
   kRemoteWindow,  // Its reads may not start until those of other connections have finished.
   kPendingWrite,  // Another connection's write of the key is ahead of it.
-  kFill,          // For another client to store the key, or for the throttle of logins.
+  kFill,          // For another client to store the key, the throttle of logins, or a warming source.
   kBufferMemory,  // The tenant's buffers have reached `max_buffered`.
   kClientSocket,  // For the client to read replies, or to send the rest of the request.
   kIdle,          // The connection has no request. This time is not counted.

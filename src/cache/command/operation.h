@@ -119,6 +119,16 @@ struct Item {
   bool is_expired(UnixSeconds now) const { return has_expired(expiry, now); }
 };
 
+// What a dump shows of an item.
+struct ListedItem {
+  std::string_view key;
+  uint64_t cas = 0;
+  UnixSeconds expiry = 0;  // 0 is never.
+  UnixSeconds access_time = 0;
+  uint32_t byte_count = 0;  // Of the key and the uncompressed value.
+  bool was_read = false;
+};
+
 enum class Status : uint8_t {
   kOk,
   kNotFound,

@@ -143,6 +143,17 @@ void Index::sweep_shard(uint32_t shard, absl::FunctionRef<bool(IndexSlot&)> shou
   });
 }
 
+void Index::append_hashes(uint32_t shard, std::vector<uint64_t>& hashes) {
+  const auto first_index = static_cast<ptrdiff_t>(hashes.size());
+  sweep_shard(shard, [&](IndexSlot& slot) {
+    hashes.push_back((uint64_t{shard} << (64 - shard_bits_)) |
+                     ((slot.get_tag(offset_mask_) << (64 - 16 - kTaggedOffsetBits)) >> shard_bits_));
+    return false;
+  });
+  std::sort(hashes.begin() + first_index, hashes.end());
+  hashes.erase(std::unique(hashes.begin() + first_index, hashes.end()), hashes.end());
+}
+
 // Skips the empty slots.
 void Index::visit_slots(const Table& table, uint32_t shard, absl::FunctionRef<void(IndexSlot&)> visit) const {
   const BucketRange range = table.get_range(shard);

@@ -90,6 +90,10 @@ class Index {
   // A bucket or slot that was found after this call is current for as long as the result stays the same.
   uint64_t get_layout_version() const { return layout_version_; }
 
+  // Appends a hash for each distinct tag in `shard`, for which find_candidates returns the entries with that
+  // tag. Takes the shard's lock.
+  void append_hashes(uint32_t shard, std::vector<uint64_t>& hashes);
+
   // These require the shard's lock.
 
   // Returns the slot for `hash` whose entry has the address of `entry`, or null.

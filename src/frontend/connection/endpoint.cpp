@@ -127,6 +127,17 @@ void Endpoint::restore_connections(const SavedEndpoint& saved) {
   }
 }
 
+void Endpoint::set_warming_port(std::shared_ptr<WarmingPort> port) {
+  for (size_t index = 0; index < groups_.size(); ++index)
+    run_and_wait(*resources_.workers[index], [&] { tenant_.warming_ports[index] = port; });
+}
+
+// The LoadBalancer uses the last worker least.
+WorkerExecutor Endpoint::get_executor() const {
+  Worker& worker = *resources_.workers.back();
+  return {worker.get_index(), [&worker](std::function<void()> task) { worker.post_task(std::move(task)); }};
+}
+
 void Endpoint::start_round() {
   listener_.drain_backlog([this, round = closes_.start_round(tenant_.pending_writes.take_sequence(),
                                                              Clock::now())] { dispatch_round(round); });

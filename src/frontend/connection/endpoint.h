@@ -43,6 +43,8 @@ class Endpoint final : public TenantEndpoint {
   void close_idle_tls_connections() override;
   SavedEndpoint save_connections() const override;
   void restore_connections(const SavedEndpoint& saved) override;
+  void set_warming_port(std::shared_ptr<WarmingPort> port) override;
+  WorkerExecutor get_executor() const override;
   ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }
   LatencyByTier get_latency() const override { return tenant_.get_latency(); }
 

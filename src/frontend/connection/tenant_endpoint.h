@@ -29,6 +29,14 @@ struct HoldStatus {
   size_t busy_tls_count = 0;  // TLS connections that are within a request.
 };
 
+class WarmingPort;
+
+// Runs tasks on one worker's thread, in order. Thread-safe, and valid as long as the Frontend.
+struct WorkerExecutor {
+  uint32_t worker_index = 0;
+  std::function<void(std::function<void()>)> post_task;
+};
+
 // One tenant's client connections.
 class TenantEndpoint {
  public:
@@ -56,6 +64,11 @@ class TenantEndpoint {
   virtual SavedEndpoint save_connections() const = 0;
   // For a new endpoint, which is then held. Give it its sockets before the hold ends.
   virtual void restore_connections(const SavedEndpoint& saved) = 0;
+
+  // Requests that execute after the call pass through `port`, which can be null. See WarmingGate.
+  virtual void set_warming_port(std::shared_ptr<WarmingPort> port) = 0;
+  // For short background steps that need a CacheAccess.
+  virtual WorkerExecutor get_executor() const = 0;
 
   virtual ConnectionCounters get_counters() const = 0;
   virtual LatencyByTier get_latency() const = 0;

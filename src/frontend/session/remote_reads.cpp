@@ -16,6 +16,8 @@ constexpr size_t kMinTrimmedBytes = 4 * kMiB;
 // Each round costs system calls here and at its lenders, so a steady stream of requests shares about this
 // many in a round trip. A request then waits an eighth of one on average.
 constexpr int kRoundsPerRoundTrip = 4;
+// The longest queue that a dump puts in front of other reads: 0.2 ms at 10 Gbit/s.
+constexpr size_t kMaxListingRoundBytes = 256 * kKiB;
 
 // Extends the batch to at most `max_size` requests, while those from `first_index` on need at most
 // `max_bytes` of remote items. The first that needs any may exceed that. Returns the index after them.
@@ -100,6 +102,14 @@ void RemoteReads::start_value_round(SessionCall& call, CacheAccess& access, Chai
   // The limit counts the chunks' headers too.
   access.start_value_read(chain, needs_all ? 0 : offset, needs_all ? SIZE_MAX : byte_count,
                           call.context.page_reader, [this] { on_complete_(); });
+  call.progress.work_bytes += state_.get_byte_count();
+}
+
+void RemoteReads::start_listing_round(SessionCall& call, CacheAccess& access, const ListingCursor& cursor) {
+  // The last record can exceed the limit.
+  const size_t byte_count = std::min(get_round_bytes(call), kMaxListingRoundBytes);
+  if (!reserve_round(call, byte_count)) return;
+  access.start_listing_reads(cursor, byte_count, call.context.page_reader, [this] { on_complete_(); });
   call.progress.work_bytes += state_.get_byte_count();
 }
 

@@ -27,6 +27,8 @@ class RemoteReads {
                    DecoderState decoder, std::string_view undecoded_input);
   // The same for a reply that has begun: for all of `chain` with `needs_all`, or else a part from `offset`.
   void start_value_round(SessionCall& call, CacheAccess& access, Chain& chain, size_t offset, bool needs_all);
+  // The same for the next items of a dump.
+  void start_listing_round(SessionCall& call, CacheAccess& access, const ListingCursor& cursor);
   // Starts a round for the next requests of the call's input that none covers. The arguments are those of its
   // start. Returns true if a further call may start another.
   bool prefetch_items(SessionCall& call, const DecoderState& decoder, uint64_t request_index);

@@ -8,6 +8,7 @@
 #include "cache/command/unavailable_item.h"
 #include "frontend/session/statistics.h"
 #include "migration/handover/saved_decoder.h"
+#include "protocol/key_dump.h"
 
 namespace memtide {
 namespace {
@@ -120,7 +121,8 @@ bool Session::has_revoked_credential() const {
   const AccessPolicy& policy = *context_->policy;
   if (!policy.requires_authentication()) return false;
   if (credential_) return !policy.accepts_credential(*credential_);
-  return !decoder_.requires_authentication && (has_partial_value() || decoder_.key_list.is_active());
+  return !decoder_.requires_authentication &&
+         (has_partial_value() || decoder_.key_list.is_active() || dump_cursor_);
 }
 
 SavedSession Session::save_state() const {
@@ -218,6 +220,7 @@ void Session::process_group(Call& call) {
     return;
   }
   input.consume(decoded_bytes);
+  warming_gate_.reset();
   if (download_ || state != State::kYielded) return;
   if (decoder_.is_closed) {
     state = State::kClosed;
@@ -232,11 +235,16 @@ void Session::process_group(Call& call) {
 }
 
 size_t Session::execute_operations(Call& call, std::string_view undecoded_input) {
-  const std::span<Operation> operations = context_->batch.get_operations();
+  std::span<Operation> operations = context_->batch.get_operations();
   const std::span<const Request> requests = context_->batch.get_requests();
   if (operations.empty() && !download_) return 0;
   CacheAccess access = call.access_cache(access_state_);
   access.prepare_operations(operations);
+  if (context_->tenant.warming_ports[context_->worker_index] != nullptr) [[unlikely]] {
+    operations = operations.first(admit_while_warming(call, access));
+  } else {
+    warming_gate_.reset();
+  }
   State& state = call.progress.state;
   // A read-only client fills no key, so nobody may wait for it.
   const bool has_miss_wait =
@@ -250,14 +258,14 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
         break;
       }
     } else if (operations[index].opcode == Opcode::kGet) {
-      index = execute_plain_gets(call, access, index);
+      index = execute_plain_gets(call, access, index, operations.size());
       if (index == operations.size() || !call.has_budget() || state == State::kAwaitsMemory) break;
     }
     const Operation& operation = operations[index];
     if (requests[index].is_control() && requests[index].type != RequestType::kFlush) [[unlikely]]
       break;
     const WriteDecision decision =
-        admit_request(access, index, undecoded_input.empty() && index + 1 == operations.size());
+        admit_request(access, index, undecoded_input.empty() && index + 1 == requests.size());
     if (decision == WriteDecision::kWait) [[unlikely]] {
       state = State::kAwaitsWrite;
       release_copy_lock();  // The awaited write may need it.
@@ -293,6 +301,18 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   if (index > 0) remote_reads_.finish_item();
   if (state == State::kAwaitsRemote) start_remote_round(call, access, index, undecoded_input);
   return index;
+}
+
+// A download continues first, since it may have to wait too.
+size_t Session::admit_while_warming(Call& call, CacheAccess& access) {
+  if (download_) return 0;
+  const size_t count = warming_gate_.admit_requests(context_->tenant.warming_ports[context_->worker_index],
+                                                    context_->batch, access, channel_);
+  if (warming_gate_.is_waiting()) {
+    call.progress.state = State::kAwaitsFill;
+    release_copy_lock();
+  }
+  return count;
 }
 
 void Session::start_remote_round(Call& call, CacheAccess& access, size_t index,
@@ -409,12 +429,12 @@ bool Session::waits_for_fill(const Call& call, CacheAccess& access, const Reques
   return true;
 }
 
-size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index) {
+size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index, size_t end_index) {
   RequestBatch& batch = context_->batch;
   const std::span<OperationResult> results = batch.get_results();
   size_t count = 0;
   do {
-    const std::span<const Operation> operations = batch.get_operations().subspan(index);
+    const std::span<const Operation> operations = batch.get_operations().first(end_index).subspan(index);
     count = access.execute_plain_gets(
         operations, results,
         std::min(call.get_remaining_bytes(), call.limits.output_bytes - call.output.size()));
@@ -428,7 +448,7 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
         call.unix_now, call.output);
     index += count;
     if (count > 0) call.check_deadline();
-  } while (count == results.size() && index < batch.size() && call.has_budget());
+  } while (count == results.size() && index < end_index && call.has_budget());
   return index;
 }
 
@@ -449,6 +469,7 @@ bool Session::finish_download(Call& call, CacheAccess& access) {
 
 bool Session::execute_control_request(Call& call, const Request& request, const Operation& operation) {
   if (request.type == RequestType::kAuthenticate) return authenticate_client(call, request, operation);
+  if (request.type == RequestType::kDump) return dump_keys(call, request);
   if (request.text == "conns") return list_connections(call, request);
   std::vector<Statistic> statistics;
   const StatisticsOutcome outcome =
@@ -475,6 +496,25 @@ bool Session::list_connections(Call& call, const Request& request) {
     return false;
   }
   encode_statistics(request, StatisticsOutcome::kListed, connection_report_.get(), call.output);
+  return true;
+}
+
+// One step. The request stays in the input until the last.
+bool Session::dump_keys(Call& call, const Request& request) {
+  if (!dump_cursor_) dump_cursor_ = std::make_unique<ListingCursor>();
+  CacheAccess access = call.access_cache(access_state_);
+  const Status status = access.list_items(*dump_cursor_, [&](const ListedItem& item) {
+    encode_listed_item(request, item, call.output);
+    return call.has_budget();
+  });
+  if (status == Status::kWouldBlock) call.progress.state = State::kBlocked;
+  if (status == Status::kNeedsRemoteRead) {
+    call.progress.state = State::kAwaitsRemote;
+    remote_reads_.start_listing_round(call, access, *dump_cursor_);
+  }
+  if (status != Status::kNotFound) return false;
+  dump_cursor_.reset();
+  encode_reply(request, {}, {.status = Status::kOk}, call.unix_now, call.output);
   return true;
 }
 

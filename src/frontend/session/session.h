@@ -70,7 +70,9 @@ class Session final {
   bool is_authenticated() const { return credential_ || !context_->policy->requires_authentication(); }
   TimePoint get_fill_deadline() const {
     if (authentication_wait_) return authentication_wait_->retry_time;
-    return awaits_copy_lock() || connection_report_.valid() ? TimePoint::max() : fill_wait_->deadline;
+    const bool has_no_deadline =
+        awaits_copy_lock() || connection_report_.valid() || warming_gate_.is_waiting();
+    return has_no_deadline ? TimePoint::max() : fill_wait_->deadline;
   }
   bool awaits_copy_lock() const { return access_state_.awaits_copy_lock(); }
   // Call when the client delays the next call. It ends a wait for the lock.
@@ -83,7 +85,8 @@ class Session final {
   size_t count_missing_bytes(std::string_view input) const;
   // The memory that the session holds without a reservation.
   size_t get_buffered_bytes() const {
-    return remote_reads_.get_unreserved_bytes() + (download_ ? download_->get_frame_bytes() : 0);
+    return remote_reads_.get_unreserved_bytes() + (download_ ? download_->get_frame_bytes() : 0) +
+           (dump_cursor_ ? dump_cursor_->hashes.capacity() * sizeof(uint64_t) : 0);
   }
   // See RemoteReads::release_reservation. It may end a wait for remote reads or their memory without a
   // callback.
@@ -134,21 +137,24 @@ class Session final {
   OperationResult execute_request(Call& call, CacheAccess& access, size_t index);
   // For a write whose `decision` is neither kExecute nor kWait.
   OperationResult resolve_write(CacheAccess& access, size_t index, WriteSequencer::WriteDecision decision);
+  // Returns how many of the batch's prepared requests may execute. See WarmingGate.
+  size_t admit_while_warming(Call& call, CacheAccess& access);
   // Tells PendingFills of a store.
   void record_result(const Operation& operation, Status status, bool has_miss_wait);
   // Returns true if the get has to wait for another client's fill.
   bool waits_for_fill(const Call& call, CacheAccess& access, const Request& request,
                       const Operation& operation);
   // Executes the run of gets at `index` that CacheAccess::execute_plain_gets accepts, and returns its end.
-  size_t execute_plain_gets(Call& call, CacheAccess& access, size_t index);
+  size_t execute_plain_gets(Call& call, CacheAccess& access, size_t index, size_t end_index);
   // Returns true if the get has to be executed again, when its reply has memory.
   bool waits_for_reply_memory(const Request& request, const Operation& operation,
                               const OperationResult& result);
   // Returns true if the output has, or has had, the rest of the download.
   bool finish_download(Call& call, CacheAccess& access);
-  // These two return false, and set the call's state, if the request has not been executed.
+  // These return false, and set the call's state, if the request has not been executed.
   bool execute_control_request(Call& call, const Request& request, const Operation& operation);
   bool list_connections(Call& call, const Request& request);
+  bool dump_keys(Call& call, const Request& request);
   bool authenticate_client(Call& call, const Request& request, const Operation& credentials);
   // The fields of a log line that name the tenant and the client.
   std::string describe_client() const;
@@ -169,6 +175,8 @@ class Session final {
   std::optional<CredentialDigest> credential_;
   std::optional<AuthenticationWait> authentication_wait_;  // Of the next request.
   std::future<std::vector<Statistic>> connection_report_;  // Of a `stats conns` that waits.
+  std::unique_ptr<ListingCursor> dump_cursor_;             // Of a dump that has begun.
+  WarmingGate warming_gate_;
   uint8_t failed_authentication_count_ = 0;
 };
 

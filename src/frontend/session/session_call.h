@@ -66,7 +66,7 @@ struct SessionCall {
     kAwaitsRemote,  // Until `on_remote_complete`.
     kBlocked,       // The cache cannot execute the next request yet. See Cache::add_waiter.
     kAwaitsFill,    // Until `on_wake` or Session::get_fill_deadline. See PendingFills, CopyLock,
-                    // AuthenticationThrottle and TenantContext::post_task.
+                    // AuthenticationThrottle, WarmingGate and TenantContext::post_task.
     kAwaitsWrite,   // Until `on_wake`. The next write may follow another connection's.
     kClosed,        // The output is the last.
   };

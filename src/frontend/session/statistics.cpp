@@ -78,7 +78,8 @@ class StatisticsCollector {
     add_statistic("idle_timeout",
                   std::chrono::ceil<std::chrono::seconds>(config_.idle_timeout.value_or(Duration())).count());
     add_statistic("flush_enabled", config_.allows_flush ? "yes" : "no");
-    add_statistic("lru_crawler", "no");
+    add_statistic("lru_crawler", "yes");
+    add_statistic("dump_enabled", "yes");
     add_statistic("ssl_enabled", config_.tls ? "yes" : "no");
     if (config_.tls) {
       // OpenSSL's flags for a required certificate.

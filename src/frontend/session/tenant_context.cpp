@@ -10,6 +10,7 @@ TenantContext::TenantContext(std::shared_ptr<Cache> tenant_cache, uint32_t worke
     : cache(std::move(tenant_cache)),
       page_bytes(bytes_per_page),
       worker_counters(worker_count),
+      warming_ports(worker_count),
       buffers(worker_count) {}
 
 uint64_t TenantContext::count_open_connections() const {

@@ -22,6 +22,7 @@
 #include "frontend/scheduling/request_timer.h"
 #include "frontend/session/connection_list.h"
 #include "frontend/session/hot_key_sampler.h"
+#include "frontend/session/warming_gate.h"
 
 namespace memtide {
 
@@ -75,6 +76,8 @@ class TenantContext {
   // Runs a step that is too long for a worker.
   std::function<void(std::function<void()>)> post_task = [](const std::function<void()>& task) { task(); };
   std::vector<WorkerCounters> worker_counters;
+  // By worker, and used on its thread. Null without `warm_from`.
+  std::vector<std::shared_ptr<WarmingPort>> warming_ports;
   PendingFills pending_fills;
   BufferBudget buffers;
   HotKeySampler hot_keys;

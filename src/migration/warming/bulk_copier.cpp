@@ -1,0 +1,112 @@
+#include "migration/warming/bulk_copier.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace memtide {
+namespace {
+
+// Clients' requests to the source queue behind one batch at most.
+constexpr size_t kMaxBatchKeyCount = 128;
+constexpr uint64_t kMaxBatchBytes = 128 * kKiB;
+// A key's line in the dump. Its request and the reply's header take as much again.
+constexpr int64_t kBytesPerKey = 100;
+// memcached's dump misses items that move between its LRU lists, so passes repeat until one copies nothing.
+constexpr uint32_t kMaxPassCount = 3;
+// memcached refuses a dump while its crawler is busy.
+constexpr uint32_t kRetryTickCount = std::chrono::seconds(1) / kWarmingTickInterval;
+
+}  // namespace
+
+void BulkCopier::on_tick() {
+  if (state_ != WarmingState::kCopying) return;
+  const auto tick_bytes =
+      static_cast<int64_t>(settings_.bytes_per_second / (std::chrono::seconds(1) / kWarmingTickInterval));
+  credit_bytes_ = std::min(credit_bytes_ + tick_bytes, tick_bytes);
+  if (retry_tick_count_ > 0 && --retry_tick_count_ > 0) return;
+  if (pass_ == nullptr) {
+    pass_ = std::make_shared<Pass>(Pass{.link = host_.open_link()});
+    pass_->link->write_bytes(kSourceDumpRequest);
+    status_.listed_keys = 0;
+  }
+  if (!pass_->is_waiting) continue_pass();
+}
+
+void BulkCopier::cancel_pass() { pass_.reset(); }
+
+void BulkCopier::restart_copy() {
+  cancel_pass();
+  state_ = WarmingState::kCopying;
+  finished_pass_count_ = 0;
+  copied_before_pass_ = status_.copied_items;
+}
+
+void BulkCopier::continue_pass() {
+  Pass& pass = *pass_;
+  pass.is_waiting = false;
+  if (pass.has_listed_all) return finish_pass();
+  if (credit_bytes_ <= 0) return;
+  std::vector<std::string> keys;
+  absl::flat_hash_map<std::string, uint64_t> item_sizes;
+  for (uint64_t batch_bytes = 0;
+       keys.size() < kMaxBatchKeyCount && batch_bytes < kMaxBatchBytes && !pass.has_listed_all;) {
+    std::optional<SourceReply> reply = pass.parser.take_reply();
+    if (!reply) break;
+    pass.has_listed_all = reply->type == SourceReply::Type::kEnd;
+    if (pass.has_listed_all || reply->type == SourceReply::Type::kConfirmation) continue;
+    if (reply->type != SourceReply::Type::kListedKey)
+      return fail_pass(reply->type == SourceReply::Type::kError ? reply->text : "the dump is malformed");
+    ++status_.listed_keys;
+    credit_bytes_ -= kBytesPerKey;
+    batch_bytes += item_sizes[reply->text] = reply->number;
+    keys.push_back(std::move(reply->text));
+  }
+  if (keys.empty()) return pass.has_listed_all ? finish_pass() : read_dump();
+  pass.is_waiting = true;
+  host_.select_absent_keys(std::move(keys),
+                           [this, lifetime = std::weak_ptr(pass_),
+                            sizes = std::move(item_sizes)](std::vector<std::string> absent_keys) {
+                             if (lifetime.expired()) return;
+                             for (const std::string& key : absent_keys)
+                               credit_bytes_ -= kBytesPerKey + static_cast<int64_t>(sizes.at(key));
+                             fetch_keys(std::move(absent_keys));
+                           });
+}
+
+void BulkCopier::read_dump() {
+  pass_->is_waiting = true;
+  pass_->link->read_bytes([this](const Result<std::string_view>& bytes) {
+    if (!bytes) return fail_pass(bytes.error());
+    pass_->parser.append_bytes(*bytes);
+    continue_pass();
+  });
+}
+
+void BulkCopier::fetch_keys(std::vector<std::string> keys) {
+  if (keys.empty()) return continue_pass();
+  // An item that a client has written since the cutover has no other copy.
+  if (host_.is_cache_full()) {
+    state_ = WarmingState::kFull;
+    return cancel_pass();
+  }
+  auto ticket = std::make_shared<WarmingTicket>();
+  for (std::string& key : keys) ticket->keys[std::move(key)].needs_copy = true;
+  ticket->on_done = [this, lifetime = std::weak_ptr(pass_)] {
+    if (!lifetime.expired()) continue_pass();
+  };
+  fetch_items_(std::move(ticket));
+}
+
+void BulkCopier::finish_pass() {
+  cancel_pass();
+  const bool has_copied = std::exchange(copied_before_pass_, status_.copied_items) != status_.copied_items;
+  if (++finished_pass_count_ == kMaxPassCount || !has_copied) state_ = WarmingState::kCopied;
+}
+
+void BulkCopier::fail_pass(std::string error) {
+  status_.last_error = "cannot list the keys: " + std::move(error);
+  retry_tick_count_ = kRetryTickCount;
+  cancel_pass();
+}
+
+}  // namespace memtide

@@ -1,0 +1,63 @@
+// The client's side of the memcached commands that warming sends to its source. No I/O. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace memtide {
+
+inline constexpr std::string_view kSourceFlushRequest = "flush_all\r\n";
+inline constexpr std::string_view kSourceStatisticsRequest = "stats\r\n";
+// With `hash` in place of `all`, some memcached versions hold an item lock while they wait for the reader.
+inline constexpr std::string_view kSourceDumpRequest = "lru_crawler metadump all\r\n";
+
+// False for a key of the binary protocol that is too long for base64 in a meta command.
+bool is_addressable_at_source(std::string_view key);
+// These require an addressable key. The fetch is no access to the source's eviction order.
+std::string format_source_fetch(std::string_view key);
+std::string format_source_delete(std::string_view key);
+
+struct SourceReply {
+  enum class Type : uint8_t {
+    kValue,         // `text`, `client_flags`, `ttl_seconds`, and the CAS token in `number`.
+    kMiss,          // Also for an item that is too large, stale, or reserved for a refill.
+    kConfirmation,  // Of a delete or a flush.
+    kStatistic,     // `text` is its name. `number` is 0 unless its value is a number.
+    kListedKey,     // `text` is the key, and `number` the size of its item.
+    kEnd,           // Of statistics or a dump.
+    kError,         // `text` describes it. The stream is unusable from here on.
+  };
+
+  bool operator==(const SourceReply&) const = default;
+
+  Type type = Type::kError;
+  std::string text;
+  uint64_t number = 0;
+  uint32_t client_flags = 0;
+  std::optional<uint32_t> ttl_seconds;  // At least 1, if the item expires.
+};
+
+// The replies do not depend on how the stream is divided. It buffers at most one value.
+class SourceReplyParser {
+ public:
+  // A value of more than `max_value_bytes` is skipped.
+  explicit SourceReplyParser(uint64_t max_value_bytes) : max_value_bytes_(max_value_bytes) {}
+
+  void append_bytes(std::string_view bytes);
+  // Returns nothing if the next reply is incomplete.
+  std::optional<SourceReply> take_reply();
+
+ private:
+  static SourceReply parse_line(std::string_view line);
+  SourceReply parse_value_header(std::string_view line);
+
+  uint64_t max_value_bytes_;
+  std::string input_;
+  size_t offset_ = 0;                       // Of the unparsed input.
+  std::optional<SourceReply> value_reply_;  // Its data block is next.
+  uint64_t missing_value_bytes_ = 0;
+};
+
+}  // namespace memtide

@@ -1,0 +1,315 @@
+#include "migration/warming/warmer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/arithmetic.h"
+#include "base/log.h"
+
+namespace memtide {
+namespace {
+
+using std::chrono::milliseconds;
+using Need = WarmingPort::Need;
+using ReplyType = SourceReply::Type;
+
+constexpr uint32_t count_ticks(Duration duration) { return duration / kWarmingTickInterval; }
+
+constexpr uint32_t kReconnectTickCount = count_ticks(milliseconds(50));
+constexpr uint32_t kStatisticsTickCount = count_ticks(milliseconds(200));
+constexpr uint32_t kSaveRetryTickCount = count_ticks(milliseconds(1000));
+
+}  // namespace
+
+Warmer::Warmer(WarmingHost& host, WarmingSettings settings, Start start)
+    : host_(host),
+      settings_(std::move(settings)),
+      copier_(host, settings_, status_,
+              [this](std::shared_ptr<WarmingTicket> ticket) {
+                advance_job(std::make_shared<Job>(Job{.ticket = std::move(ticket), .is_bulk = true}));
+              }),
+      phase_(start == Start::kNew ? Phase::kBeforeCutover : Phase::kServing) {
+  set_phase(start == Start::kEnded ? Phase::kEnded : phase_);
+  if (start == Start::kResumed) open_link();
+  if (start != Start::kNew) return;
+  is_updating_cache_ = true;
+  host_.clear_cache([this] {
+    is_updating_cache_ = false;
+    open_link();
+  });
+}
+
+Warmer::~Warmer() {
+  close_link();
+  set_phase(Phase::kEnded);
+  std::ranges::move(answered_jobs_, std::back_inserter(queued_jobs_));
+  advance_queued_jobs();
+}
+
+WarmingStatus Warmer::get_status() const {
+  WarmingStatus status = status_;
+  status.source = settings_.source;
+  status.state = copier_.get_state();
+  if (is_copy_postponed_ && phase_ == Phase::kBeforeCutover) status.state = WarmingState::kPostponed;
+  if (is_unreachable_) status.state = WarmingState::kUnreachable;
+  if (phase_ >= Phase::kEnding)
+    status.state = phase_ == Phase::kEnding ? WarmingState::kEnding : WarmingState::kEnded;
+  return status;
+}
+
+void Warmer::set_phase(Phase phase) {
+  phase_ = phase;
+  if (phase == Phase::kBeforeCutover) return host_.publish_need(Need::kAll);
+  if (phase == Phase::kEnded) return host_.publish_need(Need::kNone);
+  host_.publish_need(phase == Phase::kEnding || is_unreachable_ ? Need::kWrites : Need::kMisses);
+}
+
+void Warmer::submit_ticket(std::shared_ptr<WarmingTicket> ticket) {
+  const bool has_writes = ticket->needs_flush || std::ranges::any_of(ticket->keys, [](const auto& entry) {
+                            return entry.second.needs_invalidation;
+                          });
+  write_job_count_ += has_writes ? 1 : 0;
+  const bool starts_cutover = phase_ == Phase::kBeforeCutover && queued_jobs_.empty();
+  advance_job(std::make_shared<Job>(Job{.ticket = std::move(ticket), .has_writes = has_writes}));
+  if (starts_cutover && link_ != nullptr) request_statistics();
+}
+
+void Warmer::on_tick() {
+  if (phase_ == Phase::kEnding && retry_tick_count_ > 0 && --retry_tick_count_ == 0) save_end();
+  if (phase_ >= Phase::kEnding || is_updating_cache_) return;
+  const uint32_t timeout_tick_count = count_ticks(settings_.timeout);
+  if (!sent_requests_.empty() && ++silent_tick_count_ > timeout_tick_count)
+    fail_link("the source has answered nothing for warm_timeout");
+  if (write_job_count_ > 0 && ++unconfirmed_tick_count_ > timeout_tick_count)
+    return end_warming("a write has waited for warm_timeout: " + status_.last_error);
+  if (retry_tick_count_ > 0) --retry_tick_count_;
+  if (retry_tick_count_ == 0) link_ == nullptr ? open_link() : request_statistics();
+  const bool may_copy = phase_ == Phase::kServing || (phase_ == Phase::kBeforeCutover && !is_copy_postponed_);
+  if (may_copy && write_counts_ && !is_unreachable_) copier_.on_tick();
+}
+
+void Warmer::open_link() {
+  link_ = host_.open_link();
+  parser_ = SourceReplyParser(settings_.max_value_bytes);
+  silent_tick_count_ = 0;
+  request_statistics();
+  read_replies();
+  advance_queued_jobs();
+}
+
+void Warmer::request_statistics() {
+  const bool has_client = phase_ == Phase::kBeforeCutover && !queued_jobs_.empty();
+  sent_requests_.push_back(
+      {has_client ? SentRequest::Type::kCutoverStatistics : SentRequest::Type::kStatistics});
+  link_->write_bytes(kSourceStatisticsRequest);
+  retry_tick_count_ = kStatisticsTickCount;
+}
+
+void Warmer::advance_job(const std::shared_ptr<Job>& job) {
+  const bool has_link = link_ != nullptr;
+  if (phase_ == Phase::kBeforeCutover && !job->is_bulk) return queued_jobs_.push_back(job);
+  if (phase_ == Phase::kEnded || (!job->has_writes && (job->has_copied || !has_link || is_unreachable_)))
+    return complete_job(*job);
+  if (!has_link) return queued_jobs_.push_back(job);
+  send_requests(job);
+}
+
+void Warmer::advance_queued_jobs() {
+  for (const std::shared_ptr<Job>& job : std::exchange(queued_jobs_, {})) advance_job(job);
+}
+
+void Warmer::send_requests(const std::shared_ptr<Job>& job) {
+  using Type = SentRequest::Type;
+  const WarmingTicket& ticket = *job->ticket;
+  if (job->has_copied && std::ranges::any_of(ticket.keys, [](const auto& entry) {
+        return entry.second.needs_invalidation && !is_addressable_at_source(entry.first);
+      })) {
+    queued_jobs_.push_back(job);
+    if (!is_updating_cache_)
+      end_warming("a written key is binary and too long for the source's meta commands");
+    return;
+  }
+  std::string requests;
+  const size_t initial_count = sent_requests_.size();
+  for (const auto& [key, needs] : ticket.keys) {
+    if (job->has_copied ? !needs.needs_invalidation : !needs.needs_copy || !is_addressable_at_source(key))
+      continue;
+    requests += job->has_copied ? format_source_delete(key) : format_source_fetch(key);
+    sent_requests_.push_back(
+        {job->has_copied ? Type::kInvalidation : Type::kFetch, job, &key, host_.get_unix_time()});
+  }
+  // Also for a delayed flush, since the source's clock could let its items outlast the tenant's.
+  if (job->has_copied && ticket.needs_flush) {
+    requests += kSourceFlushRequest;
+    sent_requests_.push_back({Type::kInvalidation, job});
+  }
+  job->unanswered_count = sent_requests_.size() - initial_count;
+  if (job->unanswered_count > 0) return link_->write_bytes(requests);
+  job->has_copied = true;
+  advance_job(job);
+}
+
+void Warmer::complete_job(const Job& job) {
+  if (job.has_writes && --write_job_count_ == 0) {
+    unconfirmed_tick_count_ = 0;
+    has_failed_writes_ = false;
+  }
+  job.ticket->is_done = true;
+  job.ticket->on_done();
+}
+
+void Warmer::read_replies() {
+  link_->read_bytes([this](const Result<std::string_view>& bytes) {
+    bytes ? process_bytes(*bytes) : fail_link(bytes.error());
+  });
+}
+
+void Warmer::process_bytes(std::string_view bytes) {
+  silent_tick_count_ = 0;
+  // A source that answers, but closes each link before it confirms, must not hold writes back forever.
+  if (!has_failed_writes_) unconfirmed_tick_count_ = 0;
+  parser_.append_bytes(bytes);
+  Replies replies;
+  while (std::optional<SourceReply> reply = parser_.take_reply()) {
+    const Result<> recorded = record_reply(std::move(*reply), replies);
+    if (recorded) continue;
+    // The values of this read are dropped, so its jobs repeat their requests.
+    std::ranges::move(replies.jobs, std::back_inserter(queued_jobs_));
+    if (!sent_requests_.empty() && sent_requests_.front().type == SentRequest::Type::kInvalidation)
+      return end_warming("an invalidation has failed: " + recorded.error());
+    return fail_link(recorded.error());
+  }
+  answered_jobs_ = std::move(replies.jobs);
+  apply_replies(std::move(replies));
+}
+
+Result<> Warmer::record_reply(SourceReply reply, Replies& replies) {
+  using Type = SentRequest::Type;
+  if (reply.type == ReplyType::kError) return tl::unexpected(std::move(reply.text));
+  if (sent_requests_.empty()) return make_error("the source has sent a reply without a request");
+  const SentRequest& request = sent_requests_.front();
+  if (request.type >= Type::kStatistics && reply.type == ReplyType::kStatistic) {
+    record_statistic(reply);
+    return {};
+  }
+  if (request.type >= Type::kStatistics && reply.type == ReplyType::kEnd) {
+    compare_write_counts(replies);
+    replies.completes_cutover |= request.type == Type::kCutoverStatistics;
+  } else if (request.type == Type::kInvalidation && reply.type == ReplyType::kConfirmation) {
+    ++status_.invalidations;
+    unconfirmed_tick_count_ = 0;
+    has_failed_writes_ = false;
+  } else if (request.type == Type::kFetch && reply.type == ReplyType::kMiss) {
+    if (!request.job->is_bulk) ++status_.read_through_misses;
+  } else if (request.type == Type::kFetch && reply.type == ReplyType::kValue) {
+    ++(request.job->is_bulk ? status_.copied_items : status_.read_through_hits);
+    replies.items.push_back({.key = *request.key,
+                             .value = std::move(reply.text),
+                             .cas = reply.number,
+                             .client_flags = reply.client_flags,
+                             .expiry = reply.ttl_seconds ? request.send_time + *reply.ttl_seconds : 0});
+  } else {
+    return make_error("the source's reply does not match its request");
+  }
+  if (request.job != nullptr && --request.job->unanswered_count == 0) replies.jobs.push_back(request.job);
+  sent_requests_.pop_front();
+  return {};
+}
+
+void Warmer::record_statistic(const SourceReply& reply) {
+  const std::string& name = reply.text;
+  if (name == "curr_items") status_.source_items = reply.number;
+  if (name == "cmd_set" || name == "cmd_touch" || name == "incr_hits" || name == "decr_hits")
+    partial_write_counts_.store_count += reply.number;
+  if (name == "delete_hits" || name == "cmd_flush") partial_write_counts_.removal_count += reply.number;
+}
+
+void Warmer::compare_write_counts(Replies& replies) {
+  if (std::exchange(is_unreachable_, false)) {
+    log_event(LogLevel::kInfo, "warming_source_reachable", "tenant={:?}", settings_.tenant);
+    set_phase(phase_);
+  }
+  const WriteCounts counts = std::exchange(partial_write_counts_, {});
+  const WriteCounts previous = std::exchange(write_counts_, counts).value_or(counts);
+  if (counts == previous || counts == WriteCounts()) return;  // A restart resets them.
+  if (phase_ == Phase::kBeforeCutover) {
+    replies.has_outdated_copies = true;
+    if (!std::exchange(is_copy_postponed_, true))
+      log_event(LogLevel::kInfo, "warming_postponed", "tenant={:?} cause={:?}", settings_.tenant,
+                "clients write to the source, so the copy starts with the first request here");
+    copier_.restart_copy();
+    return;
+  }
+  const uint64_t write_count = subtract_saturating(counts.store_count, previous.store_count);
+  if (write_count > 0 && status_.foreign_writes == 0)
+    log_event(
+        LogLevel::kWarning, "warming_source_written", "tenant={:?} action={:?}", settings_.tenant,
+        "move the remaining clients, and flush this tenant if it must not serve values that they replaced");
+  status_.foreign_writes += write_count;
+}
+
+void Warmer::apply_replies(Replies replies) {
+  const auto resume = [this, completes_cutover = replies.completes_cutover] {
+    is_updating_cache_ = false;
+    if (completes_cutover && phase_ == Phase::kBeforeCutover) set_phase(Phase::kServing);
+    read_replies();
+    for (const std::shared_ptr<Job>& job : std::exchange(answered_jobs_, {}))
+      std::exchange(job->has_copied, true) ? complete_job(*job) : advance_job(job);
+    advance_queued_jobs();
+  };
+  is_updating_cache_ = true;
+  if (replies.has_outdated_copies) return host_.clear_cache(resume);
+  const bool drops_items =
+      is_copy_postponed_ && phase_ == Phase::kBeforeCutover && !replies.completes_cutover;
+  if (!replies.items.empty() && !drops_items) return host_.add_items(std::move(replies.items), resume);
+  resume();
+}
+
+void Warmer::close_link() {
+  link_.reset();
+  copier_.cancel_pass();
+  partial_write_counts_ = {};
+  for (const SentRequest& request : std::exchange(sent_requests_, {})) {
+    if (request.job != nullptr && std::exchange(request.job->unanswered_count, 0) > 0)
+      queued_jobs_.push_back(request.job);
+  }
+}
+
+void Warmer::fail_link(const std::string& error) {
+  status_.last_error = error;
+  has_failed_writes_ = write_job_count_ > 0;
+  if (!std::exchange(is_unreachable_, true))
+    log_event(LogLevel::kWarning, "warming_source_unreachable", "tenant={:?} source={:?} error={:?}",
+              settings_.tenant, settings_.source, error);
+  const bool has_client = std::ranges::count(queued_jobs_, false, &Job::is_bulk) > 0;
+  close_link();
+  retry_tick_count_ = kReconnectTickCount;
+  // A source that cannot tell counts as unchanged since its last statistics.
+  set_phase(has_client ? Phase::kServing : phase_);
+  advance_queued_jobs();
+}
+
+void Warmer::end_warming(const std::string& cause) {
+  status_.last_error = cause;
+  log_event(LogLevel::kWarning, "warming_ended", "tenant={:?} source={:?} cause={:?} action={:?}",
+            settings_.tenant, settings_.source, cause, "flush the source before any client returns to it");
+  close_link();
+  set_phase(Phase::kEnding);
+  advance_queued_jobs();
+  retry_tick_count_ = 0;
+  save_end();
+}
+
+void Warmer::save_end() {
+  host_.save_end([this](const Result<>& saved) {
+    if (saved) {
+      set_phase(Phase::kEnded);
+      return advance_queued_jobs();
+    }
+    log_event(LogLevel::kError, "warming_end_not_saved", "tenant={:?} error={:?} effect={:?}",
+              settings_.tenant, saved.error(), "writes wait until it is saved");
+    retry_tick_count_ = kSaveRetryTickCount;
+  });
+}
+
+}  // namespace memtide
