@@ -259,6 +259,7 @@ void SpaceManager::update_thread_demand(const SpaceSnapshot& snapshot, bool has_
 
 MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& lock) {
   selector_.start_planning();
+  const uint32_t job_slot_count = store_.get_log().get_status().job_slot_count;
   for (JobKinds refused_kinds; !free_thread_indexes_.empty();) {
     SpaceSnapshot snapshot = take_snapshot();
     if (needs_space(snapshot) || inspector_.has_idle_garbage()) selector_.find_candidates(snapshot);
@@ -274,7 +275,7 @@ MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& loc
         return MaintenanceStatus::kWorking;
       }
       if (jobs_.empty()) inspector_.clear_idle_garbage();
-      if (snapshot.log.job_slot_count > store_.get_log().get_status().job_slot_count)
+      if (job_slot_count > store_.get_log().get_status().job_slot_count)
         return MaintenanceStatus::kWorking;  // The PageReleaser or a writer may have lacked those slots.
       // The end of a transfer requests maintenance, but neither a timeout nor a grace period does.
       const bool is_polling = snapshot.is_writer_waiting || snapshot.log.has_deferred_work ||
