@@ -14,15 +14,14 @@ std::string StateWriter::take_bytes() {
 }
 
 void StateWriter::write_double(uint32_t number, double value) {
-  append_varint(make_tag(number, WireType::kFixed64));
+  append_varints(make_tag(number, WireType::kFixed64));
   google::protobuf::io::CodedOutputStream::WriteLittleEndian64ToArray(std::bit_cast<uint64_t>(value),
                                                                       reserve_bytes(sizeof(value)));
   size_ += sizeof(value);
 }
 
 void StateWriter::write_bytes(uint32_t number, std::string_view bytes) {
-  append_varint(make_tag(number, WireType::kBytes));
-  append_varint(bytes.size());
+  append_varints(make_tag(number, WireType::kBytes), bytes.size());
   size_ += bytes.copy(reinterpret_cast<char*>(reserve_bytes(bytes.size())), bytes.size());
 }
 

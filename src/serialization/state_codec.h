@@ -90,7 +90,7 @@ struct Visitor {
   static ConstructedContainer<Container, Factory> construct_values(Container& map, Factory make_element) {
     return {map, std::move(make_element)};
   }
-  // For a table whose elements cannot move. `get_element(index)` appends the one that the reader asks for.
+  // For a table whose elements cannot move. The reader fills all `count` of them.
   template <typename Getter>
   static IndexedElements<Getter> index_elements(size_t count, Getter get_element) {
     return {count, std::move(get_element)};
@@ -107,7 +107,8 @@ class StateWriter : public state_codec::Visitor {
     (write_field(++number, fields), ...);
   }
 
-  // For a step that needs a local variable of visit_state, and so cannot be in finish_restore.
+  // For steps that need a local variable of visit_state.
+  static void run_if_writing(const auto& step) { step(); }
   static void run_if_reading(const auto& /*step*/) {}
 
   std::string take_bytes();
@@ -145,9 +146,9 @@ class StateWriter : public state_codec::Visitor {
     } else if constexpr (Engine<T>) {
       write_bytes(number, (std::ostringstream() << value).view());
     } else {
-      append_varint(make_tag(number, WireType::kStartGroup));
+      append_varints(make_tag(number, WireType::kStartGroup));
       write_group(value);
-      append_varint(make_tag(number, WireType::kEndGroup));
+      append_varints(make_tag(number, WireType::kEndGroup));
     }
   }
 
@@ -173,14 +174,16 @@ class StateWriter : public state_codec::Visitor {
     }
   }
 
-  void append_varint(uint64_t value) {
+  template <typename... Values>
+  [[gnu::always_inline]] void append_varints(Values... values) {
     constexpr size_t kMaxVarintBytes = 10;
-    uint8_t* position = reserve_bytes(kMaxVarintBytes);
-    size_ += google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value, position) - position;
+    uint8_t* const start = reserve_bytes(sizeof...(values) * kMaxVarintBytes);
+    uint8_t* end = start;
+    ((end = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(values, end)), ...);
+    size_ += end - start;
   }
-  void write_varint(uint32_t number, uint64_t value) {
-    append_varint(make_tag(number, WireType::kVarint));
-    append_varint(value);
+  [[gnu::always_inline]] void write_varint(uint32_t number, uint64_t value) {
+    append_varints(make_tag(number, WireType::kVarint), value);
   }
   void write_double(uint32_t number, double value);
   void write_bytes(uint32_t number, std::string_view bytes);
@@ -205,6 +208,7 @@ class StateReader : public state_codec::Visitor {
     ((seek_field(++number) ? read_field(fields) : void()), ...);
   }
 
+  static void run_if_writing(const auto& /*step*/) {}
   static void run_if_reading(const auto& step) { step(); }
 
   // Skips the remaining fields, and checks that the input ends after them.
@@ -271,7 +275,10 @@ class StateReader : public state_codec::Visitor {
     } else if constexpr (std::invocable<T&, StateReader&>) {
       value(*this);
     } else if constexpr (kIsInstance<T, IndexedElements>) {
-      for (size_t index = 0; seek_field(1); ++index) read_field(value.get_element(index));
+      for (size_t index = 0; index < value.count; ++index) {
+        check_input(seek_field(1), "too few elements");
+        read_field(value.get_element(index));
+      }
     } else if constexpr (kIsInstance<T, ConstructedContainer>) {
       read_map(value.container, value.make_element);
     } else if constexpr (Map<T>) {
@@ -289,8 +296,9 @@ class StateReader : public state_codec::Visitor {
     map.clear();
     read_size(map);
     while (seek_field(1)) {
-      const auto [entry, is_new] = map.try_emplace(read_value<typename T::key_type>(), make_element());
-      check_input(is_new && seek_field(2), "a repeated key, or a key without a value");
+      const size_t size = map.size();
+      const auto entry = map.try_emplace(map.end(), read_value<typename T::key_type>(), make_element());
+      check_input(map.size() > size && seek_field(2), "a repeated key, or a key without a value");
       read_field(entry->second);
     }
   }
@@ -318,7 +326,7 @@ class StateReader : public state_codec::Visitor {
   bool seek_field(uint32_t number) const {
     return tag_ >> 3 == number && static_cast<WireType>(tag_ % 8) != WireType::kEndGroup;
   }
-  void read_tag() { tag_ = input_.ReadTagNoLastTag(); }
+  [[gnu::always_inline]] void read_tag() { tag_ = input_.ReadTagNoLastTag(); }
   void check_input(bool condition, const char* problem) const {
     if (!condition) [[unlikely]] {
       throw_error(problem);
@@ -328,7 +336,7 @@ class StateReader : public state_codec::Visitor {
   void check_type(WireType type) const {
     check_input(static_cast<WireType>(tag_ % 8) == type, "a field of another type");
   }
-  uint64_t read_varint(uint64_t max_value) {
+  [[gnu::always_inline]] uint64_t read_varint(uint64_t max_value) {
     check_type(WireType::kVarint);
     uint64_t value = 0;
     check_input(input_.ReadVarint64(&value) && value <= max_value, "a truncated or too large number");

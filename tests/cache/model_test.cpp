@@ -305,7 +305,7 @@ class ModelTest : public testing::TestWithParam<uint64_t> {};
 
 // Jobs, transfers and the clients' batches are unfinished.
 void upgrade_cache(CacheHarness& harness, std::deque<RandomClient>& clients) {
-  const std::string manifest = harness.save_manifest();
+  const std::vector<std::string> manifest = harness.save_manifest();
   const uint64_t item_count = harness.get_usage().item_count;
   const CacheCounters counters = harness.get_cache().get_counters();
   for (RandomClient& client : clients) client.discard_state();

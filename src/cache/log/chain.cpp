@@ -67,9 +67,10 @@ void ChainTable::free_released_chains(ReclamationEpochs& epochs, absl::FunctionR
   }
 }
 
-void ChainTable::restore_chains(SegmentId end_segment_id) {
+void ChainTable::restore_chains(ChainId first_id, ChainId end_id, SegmentId end_segment_id) {
   uint64_t byte_count = 0;
-  for (ChainId id = 0; id < chains_.size(); ++id) {
+  std::vector<Chain*> free_chains;
+  for (ChainId id = first_id; id < end_id; ++id) {
     Chain& chain = chains_[id];
     chain.table = this;
     chain.id = id;
@@ -79,13 +80,15 @@ void ChainTable::restore_chains(SegmentId end_segment_id) {
     const bool is_referenced = chain.reference_count > 0;
     chain.reference_count.store(is_referenced ? 1 : 0, std::memory_order_relaxed);
     if (!is_referenced && chain.chunks.empty()) {
-      free_chains_.push_back(&chain);
+      free_chains.push_back(&chain);
       continue;
     }
     byte_count += count_heap_bytes(chain);
     if (!is_referenced) release_chain(chain);
   }
-  byte_count_ = byte_count;
+  byte_count_ += byte_count;
+  const std::scoped_lock lock(mutex_);
+  free_chains_.insert(free_chains_.end(), free_chains.begin(), free_chains.end());
 }
 
 }  // namespace memtide

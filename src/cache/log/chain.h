@@ -141,10 +141,11 @@ class ChainTable {
   void free_released_chains(ReclamationEpochs& epochs, absl::FunctionRef<void(Chain&)> on_free);
   bool has_deferred_chains() const { return deferred_chains_ != nullptr; }
 
-  void visit_state(auto& visit) { visit(chains_); }
-  // Call after visit_state has restored the table. Each chain that had references gets one. Throws StateError
+  // For a manifest.
+  StableTable<Chain>& get_table() { return chains_; }
+  // Call for each restored range of the table. Each chain that had references gets one. Throws StateError
   // unless all chunks are in segments below `end_segment_id`.
-  void restore_chains(SegmentId end_segment_id);
+  void restore_chains(ChainId first_id, ChainId end_id, SegmentId end_segment_id);
 
  private:
   StableTable<Chain> chains_;

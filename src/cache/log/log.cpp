@@ -531,6 +531,7 @@ std::vector<std::vector<SegmentId>> Log::list_heads() const {
 }
 
 void Log::restore_segments(const std::vector<std::vector<SegmentId>>& head_ids) {
+  int64_t unmatched_count = 0;  // Slots with a segment, less the segments with a slot.
   allocator_.visit_slots([&](SlotIndex slot, SlotOwner owner) {
     require_state(geometry_.get_page(slot) < max_page_count_, "slot {} lies outside the arena", slot);
     if (owner == kIndexSlot) {
@@ -543,13 +544,16 @@ void Log::restore_segments(const std::vector<std::vector<SegmentId>>& head_ids) 
       require_state(segment != nullptr && segment->state == SegmentState::kLocal && !segment->is_freed &&
                         segment->slot == slot,
                     "segment {} is not in its slot {}", owner, slot);
+      ++unmatched_count;
     }
   });
   cancel_drain();
   for (SegmentId id = kFirstSegmentId; id < get_end_id(); ++id) {
     get_segment(id).id = id;
     restore_segment(get_segment(id));
+    unmatched_count -= get_segment(id).state == SegmentState::kLocal ? 1 : 0;
   }
+  require_state(unmatched_count == 0, "{} local segments have no slot", -unmatched_count);
   // The heads of further workers stay sealed.
   for (size_t index = 0; index < std::min(head_ids.size(), head_sets_.size()); ++index) {
     HeadSet& set = head_sets_[index];
@@ -592,7 +596,6 @@ void Log::restore_segment(Segment& segment) {
     segment.maintenance.is_listed = false;
     changes_.dropped.push_back(&segment);
   } else if (state == SegmentState::kLocal) {
-    require_state(allocator_.find_owner(segment.slot) == segment.id, "segment {} has no slot", segment.id);
     if (is_live(segment)) get_slot_number(segment.id) = segment.slot + 1;
     if (!segment.maintenance.is_listed) changes_.opened.push_back(&segment);
   } else {

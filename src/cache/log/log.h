@@ -221,11 +221,13 @@ class Log {
   bool move_directory_slot(SlotIndex slot, uint32_t retained_slot_count);
   bool is_draining(const Segment& segment) const;
 
+  // For a manifest, which restores the segments first.
+  StableTable<Segment>& get_segment_table() { return segments_; }
   // Every grace period counts as elapsed, and a segment that has not been published as freed. The RemoteTier
   // restores the lenders and the keys.
   void visit_state(auto& visit) {
     std::vector<std::vector<SegmentId>> head_ids = list_heads();
-    visit(segments_, allocator_, directories_, first_live_sequence_, next_sequence_, head_ids);
+    visit(allocator_, directories_, first_live_sequence_, next_sequence_, head_ids);
     visit.run_if_reading([&] { restore_segments(head_ids); });
   }
   // Throws StateError unless these are exactly the slots of the index.

@@ -14,6 +14,8 @@ namespace memtide {
 template <typename Element>
 class StableTable {
  public:
+  static constexpr uint32_t kBlockSize = 256;
+
   explicit StableTable(uint32_t max_size)
       : max_size_(max_size), directory_(((max_size / kBlockSize) + 1) * sizeof(Block*)) {}
   ~StableTable() {
@@ -32,15 +34,21 @@ class StableTable {
     return &(*this)[size_++];
   }
 
-  void visit_state(auto& visit) {
-    visit(visit.index_elements(size_, [this](size_t index) -> Element& {
-      require_state(index < size_ || add_element() != nullptr, "a table has over {} elements", max_size_);
-      return (*this)[index];
-    }));
+  // These two save and restore the table in ranges, one thread each. A range starts at a multiple of
+  // kBlockSize. After restore_size, each element exists once its range has been read.
+  void restore_size(uint32_t size) {
+    require_state(size <= max_size_, "a table has {} elements instead of at most {}", size, max_size_);
+    size_ = size;
+  }
+  void visit_range(auto& visit, uint32_t first, uint32_t end) {
+    visit.run_if_reading([&] {
+      for (uint32_t index = first; index < end; index += kBlockSize) get_block(index) = new Block;
+    });
+    visit(
+        visit.index_elements(end - first, [&](size_t index) -> Element& { return (*this)[first + index]; }));
   }
 
  private:
-  static constexpr uint32_t kBlockSize = 256;
   using Block = std::array<Element, kBlockSize>;
 
   Block*& get_block(uint32_t index) const {

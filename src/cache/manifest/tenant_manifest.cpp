@@ -1,62 +1,135 @@
 #include "cache/manifest/tenant_manifest.h"
 
 #include <bit>
+#include <tuple>
 
 #include "cache/borrowed_metadata.h"
 #include "cache/space/space_manager.h"
 #include "market/curve/curve_estimator.h"
 #include "serialization/checked_state.h"
+#include "serialization/parallel_tasks.h"
 #include "serialization/state_codec.h"
 
 namespace memtide {
 namespace {
 
-TenantManifest::Header make_header(uint32_t page_bytes, uint32_t size_pages, uint64_t secret) {
-  const Geometry geometry(page_bytes, size_pages);
-  return {page_bytes, size_pages, secret, geometry.segment_bytes, geometry.index.shard_count};
+using Header = TenantManifest::Header;
+
+constexpr size_t kMainPart = 0;
+constexpr size_t kEstimatorPart = 1;
+constexpr size_t kFirstSegmentPart = 2;
+// Takes about 2 ms.
+constexpr uint32_t kRangeSize = 16 * StableTable<Chain>::kBlockSize;
+
+size_t count_ranges(const Header& header, uint32_t element_count) {
+  return (size_t{element_count} + header.range_size - 1) / header.range_size;
+}
+size_t get_first_chain_part(const Header& header) {
+  return kFirstSegmentPart + count_ranges(header, header.segment_count);
+}
+size_t count_parts(const Header& header) {
+  return get_first_chain_part(header) + count_ranges(header, header.chain_count);
 }
 
-TenantManifest::Header make_header(const ItemStore& store) {
-  return make_header(store.get_geometry().page_bytes, store.get_options().size_pages,
-                     store.get_options().secret);
+std::pair<uint32_t, uint32_t> get_range(const Header& header, size_t range_index, uint32_t element_count) {
+  return {range_index * header.range_size,
+          std::min<size_t>((range_index + 1) * header.range_size, element_count)};
 }
 
-void verify_header(const TenantManifest::Header& header) {
+Header make_header(const ItemStore& store) {
+  const Geometry& geometry = store.get_geometry();
+  return {.page_bytes = geometry.page_bytes,
+          .size_pages = store.get_options().size_pages,
+          .secret = store.get_options().secret,
+          .segment_bytes = geometry.segment_bytes,
+          .shard_count = geometry.index.shard_count,
+          .segment_count = store.get_log().get_end_id() - kFirstSegmentId,
+          .chain_count = store.get_chains().get_end_id(),
+          .range_size = kRangeSize};
+}
+
+void verify_header(const Header& header, size_t part_count) {
   const uint32_t page_bytes = header.page_bytes;
   require_state(std::has_single_bit(page_bytes) && page_bytes >= kMinPageBytes &&
                     page_bytes <= kMaxPageBytes && header.size_pages >= kMinTenantPages &&
                     header.size_pages <= get_max_tenant_pages(page_bytes),
                 "a tenant cannot have {} pages of {} bytes", header.size_pages, page_bytes);
-  require_state(header == make_header(page_bytes, header.size_pages, header.secret),
-                "this program cannot use segments of {} bytes and {} index shards", header.segment_bytes,
-                header.shard_count);
+  const Geometry geometry(page_bytes, header.size_pages);
+  require_state(
+      header.segment_bytes == geometry.segment_bytes && header.shard_count == geometry.index.shard_count,
+      "this program cannot use segments of {} bytes and {} index shards", header.segment_bytes,
+      header.shard_count);
+  require_state(header.range_size > 0 && header.range_size <= kRangeSize &&
+                    header.range_size % StableTable<Chain>::kBlockSize == 0 &&
+                    part_count == count_parts(header),
+                "the manifest has {} parts for {} segments and {} chains", part_count, header.segment_count,
+                header.chain_count);
 }
 
 }  // namespace
 
-std::string TenantManifest::save_tenant(const Cache& cache, const CurveEstimator& estimator) {
-  return append_state_trailer(encode_state(make_header(*cache.store_), *cache.store_, *cache.space_,
-                                           *cache.borrowed_metadata_, estimator));
+void TenantManifest::visit_part(auto& visit, size_t index, const Cache& cache, auto& estimator) const {
+  ItemStore& store = *cache.store_;
+  if (index == kMainPart) {
+    visit(Header(header_), store, *cache.space_, *cache.borrowed_metadata_);
+  } else if (index == kEstimatorPart) {
+    visit(estimator);
+  } else if (index < get_first_chain_part(header_)) {
+    const auto [first, end] = get_range(header_, index - kFirstSegmentPart, header_.segment_count);
+    store.get_log().get_segment_table().visit_range(visit, first, end);
+  } else {
+    const auto [first, end] = get_range(header_, index - get_first_chain_part(header_), header_.chain_count);
+    store.visit_chains(visit, first, end);
+  }
 }
 
-Result<TenantManifest> TenantManifest::open_manifest(std::string_view bytes) {
+std::vector<std::string> TenantManifest::save_tenant(const Cache& cache, const CurveEstimator& estimator) {
   TenantManifest manifest;
+  manifest.header_ = make_header(*cache.store_);
+  std::vector<std::string> parts(count_parts(manifest.header_));
+  run_state_tasks(parts.size(), [&](size_t index) {
+    StateWriter writer;
+    manifest.visit_part(writer, index, cache, estimator);
+    parts[index] = append_state_trailer(writer.take_bytes());
+  });
+  return parts;
+}
+
+Result<TenantManifest> TenantManifest::open_manifest(std::span<const std::string_view> parts) {
+  TenantManifest manifest;
+  manifest.parts_ = parts;
   const auto read_header = [&] {
-    manifest.state_ = verify_state_trailer(bytes);
-    StateReader reader(manifest.state_);
+    StateReader reader(verify_state_trailer(parts.empty() ? "" : parts[kMainPart]));
     reader(manifest.header_);
-    verify_header(manifest.header_);
+    verify_header(manifest.header_, parts.size());
   };
   return catch_state_error(read_header).map([&] { return manifest; });
 }
 
 Result<> TenantManifest::restore_tenant(Cache& cache, CurveEstimator& estimator) const {
+  const auto read_part = [&](size_t index) {
+    StateReader reader(verify_state_trailer(parts_[index]));
+    visit_part(reader, index, cache, estimator);
+    reader.finish_input();
+  };
   return catch_state_error([&] {
-    require_state(header_ == make_header(*cache.store_),
-                  "the tenant has pages of {} bytes, and the arena has not", header_.page_bytes);
-    read_state(state_, StateReader::kRemovedField, *cache.store_, *cache.space_, *cache.borrowed_metadata_,
-               estimator);
-    require_state(cache.store_->get_index().get_held_block_count() > 0, "the manifest has no index");
+    ItemStore& store = *cache.store_;
+    const Header actual = make_header(store);
+    require_state(std::tie(header_.page_bytes, header_.size_pages, header_.secret) ==
+                      std::tie(actual.page_bytes, actual.size_pages, actual.secret),
+                  "the manifest is for {} pages of {} bytes, and the cache for {} of {}", header_.size_pages,
+                  header_.page_bytes, actual.size_pages, actual.page_bytes);
+    store.get_log().get_segment_table().restore_size(header_.segment_count);
+    store.get_chains().get_table().restore_size(header_.chain_count);
+    // Only the main part depends on others.
+    const size_t first_chain_part = get_first_chain_part(header_);
+    run_state_tasks(2 + parts_.size() - first_chain_part, [&](size_t task) {
+      if (task != kMainPart) return read_part(task == kEstimatorPart ? task : first_chain_part + task - 2);
+      run_state_tasks(first_chain_part - kFirstSegmentPart,
+                      [&](size_t range) { read_part(kFirstSegmentPart + range); });
+      read_part(kMainPart);
+    });
+    require_state(store.get_index().get_held_block_count() > 0, "the manifest has no index");
   });
 }
 

@@ -3,12 +3,17 @@
 // estimator. A manifest and the pages are the whole tenant. Its size follows the segments and the chains, not
 // the records.
 //
+// It consists of parts, which are saved and restored in parallel: the header with everything else, the
+// estimator, ranges of the segments, and ranges of the chains.
+//
 // At most one process may serve a manifest, and only if no page has changed since it was saved.
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "cache/cache.h"
@@ -17,23 +22,27 @@ namespace memtide {
 
 class TenantManifest {
  public:
-  // What a cache must be constructed with.
   struct Header {
-    void visit_state(auto& visit) { visit(page_bytes, size_pages, secret, segment_bytes, shard_count); }
-    bool operator==(const Header&) const = default;
+    void visit_state(auto& visit) {
+      visit(page_bytes, size_pages, secret, segment_bytes, shard_count, segment_count, chain_count,
+            range_size);
+    }
 
     uint32_t page_bytes = 0;
     uint32_t size_pages = 0;  // These two as in CacheOptions.
     uint64_t secret = 0;
     uint32_t segment_bytes = 0;  // These two follow from the sizes, in every program.
     uint32_t shard_count = 0;
+    uint32_t segment_count = 0;  // These two include the free ones.
+    uint32_t chain_count = 0;
+    uint32_t range_size = 0;  // The segments or chains of one part.
   };
 
   // Requires that no thread is in a batch or in run_maintenance. Jobs and transfers can be unfinished. The
   // cache can continue afterwards, which outdates the result. The result contains the tenant's keys.
-  static std::string save_tenant(const Cache& cache, const CurveEstimator& estimator);
-  // Verifies the checksum, the version and the header. `bytes` outlive the result.
-  static Result<TenantManifest> open_manifest(std::string_view bytes);
+  static std::vector<std::string> save_tenant(const Cache& cache, const CurveEstimator& estimator);
+  // Verifies the checksum and the version of the first part, and the header. `parts` outlive the result.
+  static Result<TenantManifest> open_manifest(std::span<const std::string_view> parts);
 
   const Header& get_header() const { return header_; }
   // Requires a cache without pages that no other thread has used yet. It neither reads nor writes the arena.
@@ -41,8 +50,10 @@ class TenantManifest {
   Result<> restore_tenant(Cache& cache, CurveEstimator& estimator) const;
 
  private:
+  void visit_part(auto& visit, size_t index, const Cache& cache, auto& estimator) const;
+
   Header header_;
-  std::string_view state_;
+  std::span<const std::string_view> parts_;
 };
 
 }  // namespace memtide

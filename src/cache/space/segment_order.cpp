@@ -28,22 +28,40 @@ void SegmentOrder::add_segment(Segment& segment) {
   update_group(segment);
 }
 
+// Sorted insertions take a third of the time of add_segment.
 void SegmentOrder::restore_segments(const Log& log) {
-  std::vector<std::pair<uint64_t, Segment*>> segments;
+  std::array<std::vector<std::pair<Key, Segment*>>, kGroupCount> groups;
+  std::vector<std::pair<uint64_t, Segment*>> queue;
   for (SegmentId id = kFirstSegmentId; id < log.get_end_id(); ++id) {
     Segment& segment = log.get_segment(id);
-    if (segment.maintenance.is_listed || segment.state == SegmentState::kRemote)
-      segments.emplace_back(segment.maintenance.queue_position, &segment);
+    if (!segment.maintenance.is_listed && segment.state != SegmentState::kRemote) continue;
+    const Group group = choose_group(segment);
+    segment.maintenance.is_listed = true;
+    segment.maintenance.group = static_cast<uint8_t>(group);
+    groups[segment.maintenance.group].emplace_back(get_key(segment), &segment);
+    const uint64_t position = std::exchange(segment.maintenance.queue_position, 0);
+    if (group <= Group::kOverflow) queue.emplace_back(position, &segment);
   }
-  std::ranges::stable_sort(segments, {}, &std::pair<uint64_t, Segment*>::first);
-  for (const auto& [position, segment] : segments) add_segment(*segment);
+  for (size_t index = 0; index < kGroupCount; ++index) {
+    std::ranges::sort(groups[index]);
+    by_deadline_[index].insert(groups[index].begin(), groups[index].end());
+    counts_[index] = by_deadline_[index].size();
+  }
+  std::ranges::sort(queue);
+  for (const auto& [position, segment] : queue) {
+    segment->maintenance.queue_position = ++last_position_;
+    by_age_.emplace_hint(by_age_.end(), last_position_, segment);
+  }
+}
+
+SegmentOrder::Group SegmentOrder::choose_group(const Segment& segment) {
+  if (segment.state == SegmentState::kRemote) return Group::kRemote;
+  if (segment.is_clean()) return Group::kClean;
+  return segment.is_being_written ? Group::kUploading : static_cast<Group>(segment.kind);
 }
 
 void SegmentOrder::update_group(Segment& segment) {
-  if (get_group(segment) == Group::kNone) return;
-  auto group = segment.is_being_written ? Group::kUploading : static_cast<Group>(segment.kind);
-  if (segment.is_clean()) group = Group::kClean;
-  set_group(segment, segment.state == SegmentState::kRemote ? Group::kRemote : group);
+  if (get_group(segment) != Group::kNone) set_group(segment, choose_group(segment));
 }
 
 void SegmentOrder::set_group(Segment& segment, Group group) {

@@ -54,6 +54,8 @@ class SegmentOrder {
  private:
   static constexpr size_t kGroupCount = static_cast<size_t>(Group::kNone);
 
+  static Group choose_group(const Segment& segment);
+
   // Client segments are the last of their deadline. An epoch has a bounded amount of new items, but all the
   // others can be read in it, and the cleaner copies those after the new ones have been written.
   using Key = std::tuple<EvictionEpoch, bool, uint64_t>;

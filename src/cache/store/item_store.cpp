@@ -300,10 +300,10 @@ void ItemStore::flush_if_due(UnixSeconds now) {
   options_.callbacks.request_maintenance();
 }
 
-std::vector<ChainId> ItemStore::list_unindexed_chains() const {
+std::vector<ChainId> ItemStore::list_unindexed_chains(ChainId first_id, ChainId end_id) const {
   constexpr ChainId kPrefetchDistance = 16;
   std::vector<ChainId> ids;
-  for (ChainId id = 0, end_id = chains_.get_end_id(); id < end_id; ++id) {
+  for (ChainId id = first_id; id < end_id; ++id) {
     if (id + kPrefetchDistance < end_id) {
       for (const Bucket* bucket : index_.get_buckets(chains_.get_chain(id + kPrefetchDistance).hash))
         prefetch_line(bucket);
@@ -314,17 +314,23 @@ std::vector<ChainId> ItemStore::list_unindexed_chains() const {
   return ids;
 }
 
-void ItemStore::restore_items(const CacheCounters& counters, uint64_t entry_count,
-                              std::span<const ChainId> unindexed_ids) {
-  log_.verify_index_blocks(index_.list_held_blocks());
-  chains_.restore_chains(log_.get_end_id());
-  for (const ChainId id : unindexed_ids) {
-    require_state(id < chains_.get_end_id() && chains_.get_chain(id).reference_count > 0 &&
-                      (restored_chains_.empty() || id > restored_chains_.back()->id),
+void ItemStore::restore_chains(ChainId first_id, ChainId end_id, std::span<const ChainId> unindexed_ids) {
+  chains_.restore_chains(first_id, end_id, log_.get_end_id());
+  for (ChainId min_id = first_id; const ChainId id : unindexed_ids) {
+    require_state(id >= min_id && id < end_id && chains_.get_chain(id).reference_count > 0,
                   "the unindexed chain {} is missing", id);
-    restored_chains_.emplace_back(&chains_.get_chain(id), /*add_ref=*/false);
+    min_id = id + 1;
+    restored_chain_ids_.add_id(id);
     unindexed_chain_ids_.add_id(id);
   }
+}
+
+void ItemStore::release_restored_chains() {
+  for (const ChainId id : restored_chain_ids_.take_ids()) intrusive_ptr_release(&chains_.get_chain(id));
+}
+
+void ItemStore::restore_totals(const CacheCounters& counters, uint64_t entry_count) {
+  log_.verify_index_blocks(index_.list_held_blocks());
   ThreadState& state = get_maintenance_state();
   for (size_t index = 0; index < counters.values.size(); ++index)
     state.counters[index].add(static_cast<int64_t>(counters.values[index]));

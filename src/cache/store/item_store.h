@@ -168,16 +168,23 @@ class ItemStore {
     flush_if_due(now);
   }
 
-  // Chains that only clients held stay until release_restored_chains.
+  // Without the tables of segments and chains. The segments have been restored.
   void visit_state(auto& visit) {
     CacheCounters counters = get_counters();
     uint64_t entry_count = get_entry_count();
-    std::vector<ChainId> unindexed_ids = list_unindexed_chains();
-    visit(log_, index_, chains_, unindexed_ids, counters, entry_count, flush_time_, max_value_bytes_,
-          compressor_, access_times_, clock_, policy_, removals_, recent_misses_);
-    visit.run_if_reading([&] { restore_items(counters, entry_count, unindexed_ids); });
+    visit(log_, index_, counters, entry_count, flush_time_, max_value_bytes_, compressor_, access_times_,
+          clock_, policy_, removals_, recent_misses_);
+    visit.run_if_reading([&] { restore_totals(counters, entry_count); });
   }
-  void release_restored_chains() { restored_chains_ = {}; }
+  // A range of the chains, as in StableTable. Those that only clients held stay until
+  // release_restored_chains.
+  void visit_chains(auto& visit, ChainId first_id, ChainId end_id) {
+    std::vector<ChainId> unindexed_ids;
+    visit.run_if_writing([&] { unindexed_ids = list_unindexed_chains(first_id, end_id); });
+    visit([&](auto& table) { chains_.get_table().visit_range(table, first_id, end_id); }, unindexed_ids);
+    visit.run_if_reading([&] { restore_chains(first_id, end_id, unindexed_ids); });
+  }
+  void release_restored_chains();
 
  private:
   static constexpr UnixSeconds kNoFlush = UINT32_MAX;
@@ -209,9 +216,9 @@ class ItemStore {
   // As count_removal, for an entry that is evicted unless it is lost. `key_id` is 0 if it is not known.
   void count_eviction(IndexEntry entry, uint64_t key_id, ThreadState& state);
   // Those that have a reference, in ascending order.
-  std::vector<ChainId> list_unindexed_chains() const;
-  void restore_items(const CacheCounters& counters, uint64_t entry_count,
-                     std::span<const ChainId> unindexed_ids);
+  std::vector<ChainId> list_unindexed_chains(ChainId first_id, ChainId end_id) const;
+  void restore_chains(ChainId first_id, ChainId end_id, std::span<const ChainId> unindexed_ids);
+  void restore_totals(const CacheCounters& counters, uint64_t entry_count);
   // Requires the flush mutex.
   void flush_if_due(UnixSeconds now);
 
@@ -221,7 +228,7 @@ class ItemStore {
   Log log_;
   Index index_;
   ChainTable chains_;
-  std::vector<ChainReference> restored_chains_;
+  ChainIdQueue restored_chain_ids_;  // Each with a reference.
   mutable ChainIdQueue unindexed_chain_ids_;
   eviction::EvictionPolicy policy_;
   EvictionClock clock_;

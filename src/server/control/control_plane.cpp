@@ -2,8 +2,8 @@
 
 #include "base/arithmetic.h"
 #include "base/log.h"
-#include "base/system/parallel.h"
 #include "serialization/checked_state.h"
+#include "serialization/parallel_tasks.h"
 #include "serialization/state_codec.h"
 #include "server/control/transfer_rate.h"
 
@@ -26,21 +26,9 @@ struct SavedLender {
   TimePoint deadline;
 };
 
-// Calls `task` for each index in parallel, and throws the first error with the tenant's name.
-void run_for_tenants(const std::vector<std::pair<TenantId, std::string>>& names,
-                     absl::FunctionRef<void(size_t)> task) {
-  std::vector<Result<>> results(names.size());
-  run_in_parallel(names.size(), std::max(1U, std::thread::hardware_concurrency()),
-                  [&](size_t index) { results[index] = catch_state_error([&] { task(index); }); });
-  for (size_t index = 0; index < names.size(); ++index) {
-    if (!results[index])
-      throw StateError(fmt::format("tenant {:?}: {}", names[index].second, results[index].error()));
-  }
-}
-
 template <typename T>
-T get_value_or_throw(Result<T> result) {
-  if (!result) throw StateError(result.error());
+T get_value_or_throw(Result<T> result, std::string_view tenant_name) {
+  if (!result) throw StateError(fmt::format("tenant {:?}: {}", tenant_name, result.error()));
   if constexpr (!std::is_void_v<T>) return *std::move(result);
 }
 
@@ -129,39 +117,55 @@ Lender* ControlPlane::find_lender(Incarnation lender) const {
   return found == lenders_.end() ? nullptr : found->second.get();
 }
 
+struct ControlPlane::SavedTenant {
+  void visit_state(auto& visit) { visit(id, name, part_count); }
+
+  TenantId id = kNoTenant;
+  std::string name;
+  size_t part_count = 0;  // Of its manifest.
+};
+
 Result<std::vector<std::string>> ControlPlane::save_state() const {
   if (tracker_.has_stopping_tenant()) return make_error("a removed tenant is still stopping");
-  std::vector<std::pair<TenantId, std::string>> names;
-  names.reserve(tenants_.size());
-  for (const auto& [id, tenant] : tenants_) names.emplace_back(id, tenant->get_name());
+  std::vector<SavedTenant> tenants;
+  tenants.reserve(tenants_.size());
+  for (const auto& [id, tenant] : tenants_) tenants.push_back({id, tenant->get_name()});
   std::vector<SavedLender> lenders;
   lenders.reserve(lenders_.size());
   for (const auto& [incarnation, lender] : lenders_)
     lenders.push_back({incarnation, lender->get_address(), lender->get_rack(), lender->get_lease_deadline()});
-  std::vector<std::string> parts(1 + names.size());
+  std::vector<std::string> parts(2);
   const auto save_parts = [&] {
-    parts[0] = append_state_trailer(encode_state(tracker_.save_state(), lenders, names));
-    run_for_tenants(
-        names, [&](size_t index) { parts[1 + index] = tenants_.at(names[index].first)->save_manifest(); });
+    std::vector<std::vector<std::string>> manifests(tenants.size());
+    run_state_tasks(1 + tenants.size(), [&](size_t task) {
+      if (task == 0) {
+        parts[1] = append_state_trailer(tracker_.save_state());
+        return;
+      }
+      manifests[task - 1] = tenants_.at(tenants[task - 1].id)->save_manifest();
+      tenants[task - 1].part_count = manifests[task - 1].size();
+    });
+    parts[0] = append_state_trailer(encode_state(lenders, tenants));
+    for (std::vector<std::string>& manifest : manifests)
+      std::ranges::move(manifest, std::back_inserter(parts));
   };
   return catch_state_error(save_parts).map([&] { return std::move(parts); });
 }
 
 Result<> ControlPlane::restore_state(std::span<const std::string_view> parts) {
   return catch_state_error([&] {
-    std::string_view tracker_state;
+    require_state(parts.size() >= 2, "the state has only {} parts", parts.size());
     std::vector<SavedLender> lenders;
-    std::vector<std::pair<TenantId, std::string>> names;
-    read_state(verify_state_trailer(parts.empty() ? "" : parts.front()), tracker_state, lenders, names);
-    require_state(parts.size() == 1 + names.size(), "the state has {} manifests for {} tenants",
-                  parts.size() - 1, names.size());
-    get_value_or_throw(tracker_.restore_state(tracker_state));
+    std::vector<SavedTenant> tenants;
+    read_state(verify_state_trailer(parts[0]), lenders, tenants);
+    if (const Result<> restored = tracker_.restore_state(verify_state_trailer(parts[1])); !restored)
+      throw StateError(restored.error());
     for (const auto& [incarnation, address, rack, deadline] : lenders) {
       const auto lender = std::make_shared<Lender>(incarnation, address, rack);
       lender->set_lease_deadline(deadline);
       lenders_[incarnation] = lender;
     }
-    restore_tenants(names, parts.subspan(1));
+    restore_tenants(tenants, parts.subspan(2));
     for (const auto& [first_page, page_count] : tracker_.list_pool_ranges())
       host_.populate_pages(first_page, page_count);
     // The new transport suspects no lender, so it would never report the end of an outage.
@@ -172,22 +176,24 @@ Result<> ControlPlane::restore_state(std::span<const std::string_view> parts) {
   });
 }
 
-void ControlPlane::restore_tenants(const std::vector<std::pair<TenantId, std::string>>& names,
-                                   std::span<const std::string_view> manifests) {
-  std::vector<TenantManifest> opened(names.size());
-  run_for_tenants(names, [&](size_t index) {
-    opened[index] = get_value_or_throw(TenantManifest::open_manifest(manifests[index]));
-  });
-  for (size_t index = 0; index < names.size(); ++index) {
-    const auto& [id, name] = names[index];
-    const TenantManifest::Header& header = opened[index].get_header();
-    require_state(!tenants_.contains(id), "tenant {:?} has the id of another", name);
+void ControlPlane::restore_tenants(std::span<const SavedTenant> tenants,
+                                   std::span<const std::string_view> parts) {
+  std::vector<TenantManifest> manifests;
+  for (const auto& [id, name, part_count] : tenants) {
+    require_state(part_count <= parts.size() && !tenants_.contains(id),
+                  "tenant {:?} lacks its manifest, or has the id of another", name);
+    const TenantManifest::Header header =
+        manifests
+            .emplace_back(get_value_or_throw(TenantManifest::open_manifest(parts.first(part_count)), name))
+            .get_header();
+    parts = parts.subspan(part_count);
     apply_effect(effect::StartTenant{.tenant = id,
                                      .settings = {.name = name, .size_pages = header.size_pages},
                                      .restored_secret = header.secret});
   }
-  run_for_tenants(names, [&](size_t index) {
-    get_value_or_throw(tenants_.at(names[index].first)->restore_manifest(opened[index]));
+  run_state_tasks(tenants.size(), [&](size_t index) {
+    get_value_or_throw(tenants_.at(tenants[index].id)->restore_manifest(manifests[index]),
+                       tenants[index].name);
   });
 }
 

@@ -60,14 +60,17 @@ class ControlPlane {
   // Null if this server has no session with `lender`.
   Lender* find_lender(Incarnation lender) const;
 
-  // Returns the state of the tracker, and then each tenant's TenantManifest. Requires what saving those does,
-  // and that the tasks which the tenants have posted have run. The server can continue afterwards.
+  // Returns the lenders and tenants, the tracker's state, and then the parts of each TenantManifest. Requires
+  // what saving those does, and that the tasks which the tenants have posted have run. The server can
+  // continue afterwards.
   Result<std::vector<std::string>> save_state() const;
   // Takes the place of the tracker's first settings, and starts the tenants. Neither workers nor maintenance
   // may run meanwhile. It does not change the arena. After an error, the server can only be destroyed.
   Result<> restore_state(std::span<const std::string_view> parts);
 
  private:
+  struct SavedTenant;
+
   void apply_effect(effect::SendControl& effect);
   void apply_effect(effect::SendGossip& effect);
   void apply_effect(const effect::PopulatePages& effect);
@@ -94,8 +97,7 @@ class ControlPlane {
   static void apply_effect(const effect::Log& effect);
 
   // Throws StateError.
-  void restore_tenants(const std::vector<std::pair<TenantId, std::string>>& names,
-                       std::span<const std::string_view> manifests);
+  void restore_tenants(std::span<const SavedTenant> tenants, std::span<const std::string_view> parts);
 
   // The tenant's usage is about to change, so this also expedites its report.
   Cache& get_changing_cache(TenantId tenant);

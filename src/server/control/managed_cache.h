@@ -30,7 +30,7 @@ class ManagedCache {
   const ObservedPageTransfer& get_transfer() const { return transfer_; }
 
   // See TenantManifest. Any thread can call them.
-  std::string save_manifest() const { return TenantManifest::save_tenant(*cache_, estimator_); }
+  std::vector<std::string> save_manifest() const { return TenantManifest::save_tenant(*cache_, estimator_); }
   Result<> restore_manifest(const TenantManifest& manifest) {
     return manifest.restore_tenant(*cache_, estimator_);
   }

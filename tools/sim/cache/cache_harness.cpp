@@ -106,10 +106,13 @@ size_t CacheHarness::get_released_local_count() const {
   return released_local_pages_.size();
 }
 
-std::string CacheHarness::save_manifest() const { return TenantManifest::save_tenant(*cache_, *estimator_); }
+std::vector<std::string> CacheHarness::save_manifest() const {
+  return TenantManifest::save_tenant(*cache_, *estimator_);
+}
 
-Result<> CacheHarness::restore_manifest(std::string_view bytes) {
-  return TenantManifest::open_manifest(bytes).and_then([&](const TenantManifest& manifest) {
+Result<> CacheHarness::restore_manifest(const std::vector<std::string>& parts) {
+  const std::vector<std::string_view> views(parts.begin(), parts.end());
+  return TenantManifest::open_manifest(views).and_then([&](const TenantManifest& manifest) {
     CacheOptions options = cache_options_;
     options.secret = manifest.get_header().secret;
     auto estimator = std::make_unique<CurveEstimator>(uint64_t{arena_.get_page_bytes()} * options.size_pages);

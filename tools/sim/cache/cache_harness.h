@@ -64,9 +64,9 @@ class CacheHarness {
   size_t get_released_local_count() const;
 
   // These two are not thread-safe. See TenantManifest.
-  std::string save_manifest() const;
+  std::vector<std::string> save_manifest() const;
   // Replaces the cache, unless it fails. Every TestClient has discarded its state.
-  Result<> restore_manifest(std::string_view bytes);
+  Result<> restore_manifest(const std::vector<std::string>& parts);
 
   // Returns true if more work is ready.
   bool run_maintenance_step();
