@@ -1,0 +1,166 @@
+"""Measures `memtide upgrade`. Run it with PYTHONPATH=tests, after `make test`.
+
+pause    Upgrades a full server that lends and borrows, under checked load.
+rolling  Compares a workload's database reads with and without an upgrade of every server.
+"""
+
+import argparse
+import json
+import os
+import random
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from faults.history_run import HistoryRun, get_percentile
+from faults.ledger_checks import get_borrowed_pages
+from support.fleet import Fleet, Server, Table, make_tenant
+from support.processes import BINARY_DIRECTORY, run_memtide, wait_until
+from support.programs import upgrade_server
+
+MIB = 1 << 20
+LOADER_COUNT = 4
+RECORD_OVERHEAD_BYTES = 40  # The key, the header and the index entry.
+SAMPLED_KEY_COUNT = 20_000
+PADDING = random.Random(0).randbytes(MIB)
+
+
+def make_value(index: int, value_bytes: int) -> bytes:
+    return b"%012d" % index + PADDING[:value_bytes - 12]
+
+
+def store_range(endpoint: tuple[str, int], indexes: range, value_bytes: int) -> None:
+    batch_count = MIB // value_bytes
+    with socket.create_connection(endpoint) as connection:
+        for first in range(0, len(indexes), batch_count):
+            connection.sendall(b"".join(b"ms k%d %d q\r\n%s\r\n" % (index, value_bytes, make_value(index, value_bytes))
+                                        for index in indexes[first:first + batch_count]))
+        connection.sendall(b"mn\r\n")
+        assert connection.recv(100) == b"MN\r\n"
+
+
+def count_misses(server: Server, indexes: list[int], value_bytes: int) -> int:
+    client = server.connect("shop")
+    miss_count = 0
+    for first in range(0, len(indexes), 100):
+        hits = client.get_many([f"k{index}" for index in indexes[first:first + 100]])
+        assert all(value == make_value(int(key[1:]), value_bytes) for key, value in hits.items())
+        miss_count += len(indexes[first:first + 100]) - len(hits)
+    client.close()
+    return miss_count
+
+
+def borrow_and_fill(server: Server, size_mib: int, remote_mib: int, value_bytes: int) -> list[int]:
+    """Returns a sample of the stored keys."""
+    server.post_reservation("shop", f"{size_mib + remote_mib}MiB", "1h")
+    wait_until(lambda: server.get_tenant_status("shop")["remote_pages"] >= remote_mib, "remote pages")
+    item_count = (size_mib + remote_mib // 3) * MIB // (value_bytes + RECORD_OVERHEAD_BYTES)
+    with ProcessPoolExecutor(LOADER_COUNT) as executor:
+        for loader in [executor.submit(store_range, server.get_endpoint("shop"), range(first, item_count, LOADER_COUNT),
+                                       value_bytes) for first in range(LOADER_COUNT)]:
+            loader.result()
+    return random.Random(1).sample(range(item_count), min(item_count, SAMPLED_KEY_COUNT))
+
+
+def watch_misses(server: Server, indexes: list[int], stop: threading.Event, miss_times: list[float]) -> None:
+    client = server.connect("shop")
+    while not stop.wait(0.001):
+        keys = [f"k{index}" for index in random.sample(indexes, 4)]
+        start_time = time.monotonic()
+        if len(client.get_many(keys)) < len(keys):
+            miss_times += [start_time, time.monotonic()]
+
+
+def measure_upgrade(server: Server, borrower: Server, borrower_indexes: list[int], history: HistoryRun) -> Table:
+    stop, miss_times = threading.Event(), list[float]()
+    watcher = threading.Thread(target=watch_misses, args=(borrower, borrower_indexes, stop, miss_times))
+    watcher.start()
+    time.sleep(1)
+    start_time = time.monotonic()
+    result = upgrade_server(server)
+    time.sleep(2)
+    stop.set()
+    watcher.join()
+    window = history.get_window(start_time)
+    return {"pause_ms": round(1000 * result["pause_seconds"]), "connections": result["connection_count"],
+            "max_latency_ms": get_percentile(window.get_latencies_us + window.update_latencies_us, 100) // 1000,
+            "borrower_miss_ms": round(1000 * (miss_times[-1] - miss_times[0])) if miss_times else 0,
+            "lost_replies": window.counts["lost_replies"]}
+
+
+def measure_pause(fleet: Fleet, arguments: argparse.Namespace) -> None:
+    """Of the server's memory, 7/8 hold its own items, and 1/12 is lent. It borrows as much as it lends."""
+    size_mib, value_bytes = arguments.gib * 1024, arguments.value_bytes
+    own_mib, lent_mib = size_mib * 7 // 8, size_mib // 12
+
+    def make_shop(mib: int) -> Table:
+        return make_tenant("shop", f"{mib}MiB", floor=f"{mib}MiB", max_remote=f"{lent_mib}MiB", compression="off")
+
+    def make_archive(mib: int) -> Table:
+        return make_tenant("archive", f"{mib}MiB", floor=f"{mib - lent_mib}MiB")
+
+    borrower = fleet.add_server("borrower", make_shop(lent_mib // 4))
+    server = fleet.add_server("upgraded", make_shop(own_mib), make_archive(size_mib - own_mib),
+                              node={"worker_threads": 4})
+    fleet.start()
+    samples = {borrower: borrow_and_fill(borrower, lent_mib // 4, lent_mib, value_bytes)}
+    fleet.add_server("lender", make_archive(lent_mib + 64))
+    fleet.start()
+    samples[server] = borrow_and_fill(server, own_mib, lent_mib, value_bytes)
+    idle_connections = [socket.create_connection(server.get_endpoint("shop")) for _ in range(arguments.connections)]
+    miss_counts = [count_misses(home, indexes, value_bytes) for home, indexes in samples.items()]
+    leases = [get_borrowed_pages(home.get_ledger()) for home in samples]
+    print(json.dumps({"items": [home.get_tenant_status("shop")["item_count"] for home in samples],
+                      "leased_pages": list(map(len, leases)), "sampled_misses": miss_counts}), flush=True)
+    with HistoryRun(server.get_tenant_config("shop")["listen"], keys=20_000, clients=16, rate=arguments.rate,
+                    no_ttls=True, no_losses=True, filler_percent=0) as history:
+        for _ in range(arguments.repeats):
+            print(json.dumps(measure_upgrade(server, borrower, samples[borrower], history)), flush=True)
+    for connection in idle_connections:
+        connection.sendall(b"mn\r\n")
+        assert connection.recv(100) == b"MN\r\n"
+    print(json.dumps({
+        "sampled_misses": [count_misses(home, indexes, value_bytes) for home, indexes in samples.items()],
+        "has_same_leases": [get_borrowed_pages(home.get_ledger()) for home in samples] == leases}))
+
+
+def count_database_reads(arguments: argparse.Namespace, directory: Path, upgrades: bool) -> Table:
+    bench = subprocess.Popen([BINARY_DIRECTORY / "memtide-bench", "run", arguments.workload, "--systems", "fleet",
+                              "--output-directory", directory], stdout=subprocess.DEVNULL)
+    pauses = []
+    if upgrades:
+        time.sleep(arguments.delay)
+        output = run_memtide("upgrade", "--fleet", "--json", "--config", next(directory.rglob("*.toml"))).stdout
+        pauses = [round(1000 * result["pause_seconds"]) for result in json.loads(output)["upgraded"]]
+    assert bench.wait() == 0
+    return {"pauses_ms": pauses, "directory": str(directory)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--repeats", type=int, default=3)
+    commands = parser.add_subparsers(dest="command", required=True)
+    pause = commands.add_parser("pause")
+    pause.add_argument("--gib", type=int, default=32)
+    pause.add_argument("--value-bytes", type=int, default=1000)
+    pause.add_argument("--connections", type=int, default=1000, help="Idle ones, beside the load's 16")
+    pause.add_argument("--rate", type=int, default=50_000, help="Requests per second")
+    rolling = commands.add_parser("rolling")
+    rolling.add_argument("workload", type=Path)
+    rolling.add_argument("--delay", type=float, default=15, help="Seconds from the start to the upgrade")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        if arguments.command == "pause":
+            with Fleet(Path(directory), prints_logs=False) as fleet:
+                measure_pause(fleet, arguments)
+            return
+        for index in range(2 * arguments.repeats):
+            print(json.dumps(count_database_reads(arguments, Path(directory, str(index)), index % 2 == 1)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
