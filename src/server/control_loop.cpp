@@ -59,38 +59,46 @@ Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<co
   std::unique_ptr<ControlLoop> control(new ControlLoop(config, nullptr));
   control->warming_ = std::move(warming);
   control->sockets_ = std::move(*sockets);
-  return control->start_serving(nullptr, [&] { return control->start_empty_tenants(state); }).map([&] {
-    return std::move(control);
-  });
+  return control
+      ->run_start_step([&] {
+        return control->open_components(nullptr).and_then(
+            [&] { return control->start_empty_tenants(state); });
+      })
+      .map([&] { return std::move(control); });
 }
 
+// The tenants' restore takes longest, and runs on this thread. The control thread accepts borrowers
+// meanwhile, so their outage does not grow with the state.
 Result<std::unique_ptr<ControlLoop>> ControlLoop::resume(const std::shared_ptr<const Config>& config,
                                                          const Handover& handover,
                                                          std::unique_ptr<WarmingService> warming) {
   if (Result<> prepared = warming->prepare_config(*config); !prepared)
     return tl::unexpected(prepared.error());
-  std::unique_ptr<ControlLoop> control(new ControlLoop(config, &handover.envelope));
+  const Envelope& envelope = handover.envelope;
+  std::unique_ptr<ControlLoop> control(new ControlLoop(config, &envelope));
   control->warming_ = std::move(warming);
-  for (const auto& [tenant, endpoint] : handover.envelope.endpoints)
+  for (const auto& [tenant, endpoint] : envelope.endpoints)
     control->sockets_[tenant] = adopt_listeners(endpoint.listeners);
-  return control->start_serving(&handover.envelope, [&] { return control->restore_tenants(handover); })
+  control->maintenance_.set_paused(true);
+  return control->run_start_step([&] { return control->open_components(&envelope); })
+      .and_then([&] { return control->control_plane_.restore_state(handover.parts); })
+      .and_then(
+          [&] { return control->run_start_step([&] { return control->start_restored_tenants(envelope); }); })
       .map([&] { return std::move(control); });
 }
 
-Result<> ControlLoop::start_serving(const Envelope* envelope,
-                                    const std::function<Result<>()>& start_tenants) {
-  Result<> started;
+Result<> ControlLoop::run_start_step(const std::function<Result<>()>& step) {
+  Result<> result;
   run_and_wait([&] {
     try {
-      started = open_components(envelope).and_then(start_tenants).map([&] { finish_step(); });
+      result = step();
     } catch (const std::exception& error) {  // The system refused address space, a thread or a descriptor.
-      started = make_error("cannot start the server: {}", error.what());
+      result = make_error("cannot start the server: {}", error.what());
     }
-    is_serving_ = started.has_value();
     // No handler may run on components that are only partly open.
-    if (!is_serving_) loop_.get_context().stop();
+    if (!result) loop_.get_context().stop();
   });
-  return started;
+  return result;
 }
 
 ControlLoop::~ControlLoop() {
@@ -149,10 +157,21 @@ void ControlLoop::run_and_wait(const std::function<void()>& step) {
 void ControlLoop::post_task(std::function<void()> task) {
   ++posted_task_count_;
   boost::asio::post(loop_.get_context(), [this, task = std::move(task)] {
-    task();
-    finish_step();
-    --posted_task_count_;
+    if (!is_serving_) return deferred_tasks_.push_back(task);
+    run_posted_task(task);
   });
+}
+
+void ControlLoop::run_posted_task(const std::function<void()>& task) {
+  task();
+  finish_step();
+  --posted_task_count_;
+}
+
+void ControlLoop::start_serving() {
+  finish_step();
+  is_serving_ = true;
+  for (const std::function<void()>& task : std::exchange(deferred_tasks_, {})) run_posted_task(task);
 }
 
 Result<> ControlLoop::open_components(const Envelope* envelope) {
@@ -167,10 +186,11 @@ Result<> ControlLoop::open_components(const Envelope* envelope) {
        .saved = envelope != nullptr ? &envelope->transport : nullptr,
        .on_message =
            [this](Incarnation, std::string_view bytes) {
-             finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));
+             if (is_serving_) finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));
            },
        .on_datagram =
            [this](std::string_view bytes) {
+             if (!is_serving_) return;
              finish_peer_message(tracker_.on_gossip_message(bytes, Clock::now()));
              if (deferred_state_ && try_restore_deferred_members(*deferred_state_, tracker_))
                deferred_state_.reset();
@@ -200,20 +220,20 @@ Result<> ControlLoop::start_empty_tenants(const SavedState& state) {
   return check_config(*config_).map([&] {
     apply_config(config_, sockets_);
     if (restore_state(state, tracker_, config_->node.cluster_keys, Clock::now())) deferred_state_ = state;
+    start_serving();
   });
 }
 
 // No request runs until every connection and listener is back, since any of them may have an abandoned write.
-Result<> ControlLoop::restore_tenants(const Handover& handover) {
-  maintenance_.set_paused(true);
-  return control_plane_.restore_state(handover.parts)
-      .and_then([&] { return check_config(*config_); })
-      .and_then([&] { return tenants_->restore_endpoints(*config_, handover.envelope.endpoints); })
+Result<> ControlLoop::start_restored_tenants(const Envelope& envelope) {
+  return check_config(*config_)
+      .and_then([&] { return tenants_->restore_endpoints(*config_, envelope.endpoints); })
       .map([&] {
         apply_config(config_, sockets_);
         const std::unique_ptr<ThreadPause> pause = frontend_->pause_threads();
         tenants_->visit_endpoints([](TenantEndpoint& endpoint) { endpoint.set_held(false); });
         maintenance_.set_paused(false);
+        start_serving();
       });
 }
 

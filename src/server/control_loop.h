@@ -86,14 +86,16 @@ class ControlLoop final : private ControlPlane::Host {
  private:
   // `envelope` is null at a first start.
   ControlLoop(std::shared_ptr<const Config> config, const Envelope* envelope);
-  // Runs open_components and then `start_tenants`, before any handler.
-  Result<> start_serving(const Envelope* envelope, const std::function<Result<>()>& start_tenants);
+  // Runs `step` on the control thread, and stops that if it fails.
+  Result<> run_start_step(const std::function<Result<>()>& step);
   void run_and_wait(const std::function<void()>& step);
 
   // These run on the control thread.
   Result<> open_components(const Envelope* envelope);
   Result<> start_empty_tenants(const SavedState& state);
-  Result<> restore_tenants(const Handover& handover);
+  Result<> start_restored_tenants(const Envelope& envelope);
+  void start_serving();
+  void run_posted_task(const std::function<void()>& task);
   Result<> check_config(const Config& config);
   // Requires that `config` has passed check_config.
   void apply_config(std::shared_ptr<const Config> config, const TenantSockets& sockets);
@@ -146,7 +148,9 @@ class ControlLoop final : private ControlPlane::Host {
   ArenaPopulator populator_;
   TimePoint wake_time_ = TimePoint::max();
   std::optional<SavedState> deferred_state_;  // See try_restore_deferred_members.
+  // Until then the tracker is not the control thread's: peers' messages are dropped, and tasks are deferred.
   bool is_serving_ = false;
+  std::vector<std::function<void()>> deferred_tasks_;
 };
 
 }  // namespace memtide
