@@ -6,7 +6,6 @@ rolling  Compares a workload's database reads with and without an upgrade of eve
 
 import argparse
 import json
-import os
 import random
 import socket
 import subprocess
@@ -137,7 +136,8 @@ def count_database_reads(arguments: argparse.Namespace, directory: Path, upgrade
         output = run_memtide("upgrade", "--fleet", "--json", "--config", next(directory.rglob("*.toml"))).stdout
         pauses = [round(1000 * result["pause_seconds"]) for result in json.loads(output)["upgraded"]]
     assert bench.wait() == 0
-    return {"pauses_ms": pauses, "directory": str(directory)}
+    summary = json.loads(next(directory.glob("*.json")).read_text())["summary"]["fleet"]
+    return {"pauses_ms": pauses} | {key: summary[key] for key in ("database_reads", "failed_gets", "wrong_values")}
 
 
 def main() -> None:

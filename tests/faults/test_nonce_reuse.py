@@ -1,4 +1,4 @@
-"""No key and nonce encrypt two plaintexts, under racing clients, flushes, repeated uploads and moves."""
+"""No key and nonce encrypt two plaintexts, under racing clients, flushes, repeated uploads, moves and upgrades."""
 
 import re
 import time
@@ -19,13 +19,16 @@ pytestmark = [
 def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
     with RacingFleet(tmp_path, lease_term_seconds=1) as fleet:
         for borrower in fleet.borrowers:
-            borrower.command_prefix = ["env", f"LD_PRELOAD={BINARY_DIRECTORY / 'libnonce_recorder.so'}"]
+            borrower.command_prefix = ["env", f"LD_PRELOAD={BINARY_DIRECTORY / 'libnonce_recorder.so'}",
+                                       f"NONCE_RECORD_FILE={borrower.config_path.with_suffix('.nonces')}"]
         fleet.start()
         with fleet.start_clients(preload=True, clients=3, flush_interval="6s") as history:
             for lender, pause_seconds in zip(fleet.lenders, (0.02, 0.3, 2.3)):
                 history.wait_for_count("server_memtide_remote_hits", 2000)
                 with fleet.pause_server(lender):
                     time.sleep(pause_seconds)
+                for borrower in fleet.borrowers:  # With this lease term, a stall can make the validation time out.
+                    wait_until(lambda: borrower.run_command("upgrade", expected_code=None).returncode == 0, "an upgrade")
             fleet.lenders[0].run_command("drain", "--force", "--notice", "2s")
             fleet.lenders[0].run_command("drain", "--undo")
             wait_until(lambda: history.get_window().counts["flushes"] > 0, "a flush")
@@ -35,5 +38,6 @@ def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
             borrower.stop()
             counts = re.search(r"encryptions=(\d+) nonce_reuses=(\d+)", borrower.read_log())
             assert counts is not None and int(counts[2]) == 0
+            assert borrower.config_path.with_suffix(".nonces").exists(), "the recorder has seen no execve"
             encryption_count += int(counts[1])
         assert encryption_count > 2000
