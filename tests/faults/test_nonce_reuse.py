@@ -8,6 +8,7 @@ import pytest
 
 from faults.racing_fleet import RacingFleet
 from support.processes import BINARY_DIRECTORY, is_sanitizer_build, wait_until
+from upgrade.interrupted_upgrades import try_upgrade
 
 pytestmark = [
     pytest.mark.skipif(is_sanitizer_build(), reason="a sanitizer's runtime must be the first library"),
@@ -28,7 +29,7 @@ def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
                 with fleet.pause_server(lender):
                     time.sleep(pause_seconds)
                 for borrower in fleet.borrowers:  # With this lease term, a stall can make the validation time out.
-                    wait_until(lambda: borrower.run_command("upgrade", expected_code=None).returncode == 0, "an upgrade")
+                    wait_until(lambda: try_upgrade(borrower), "an upgrade")
             fleet.lenders[0].run_command("drain", "--force", "--notice", "2s")
             fleet.lenders[0].run_command("drain", "--undo")
             wait_until(lambda: history.get_window().counts["flushes"] > 0, "a flush")

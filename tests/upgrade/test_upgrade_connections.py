@@ -9,7 +9,7 @@ from support.fleet import make_tenant
 from support.processes import wait_until
 from support.programs import upgrade_server
 from support.text_connection import TextConnection, format_store
-from support.values import make_incompressible_value
+from support.values import compress_stored_values, make_incompressible_value
 
 TRADING = {"lease_term": "20s"}  # A quarter of it is the validation's timeout.
 LARGE_VALUE = make_incompressible_value("large", 900_000)
@@ -70,6 +70,19 @@ def test_requests_and_replies_continue_where_they_stopped(fleet, tmp_path):
 
     assert len(list_memory_files()) == 1, "only the arena remains, so no later start can use the state"
     wait_until(lambda: not (process / f"task/{server.process.pid}/children").read_text(), "the end of all children")
+
+
+def test_the_reply_of_a_large_compressed_value_continues(fleet):
+    server = fleet.add_server("home", make_tenant("pages", "16MiB"), trading=TRADING)
+    fleet.start()
+    value = b"".join(b"<li>item %d</li>" % index for index in range(50_000))
+    assert server.connect("pages").set("page", value)
+    compress_stored_values(server, "pages")
+    connection = TextConnection(server.get_endpoint("pages"))
+    header = connection.send_request(b"get" + b" page" * UNREAD_REPLY_COUNT + b"\r\n") + b"\r\n"
+    upgrade_server(server)
+    reply = format_hit(b"page", value) * UNREAD_REPLY_COUNT + b"END\r\n"
+    assert header + connection.read_bytes(len(reply) - len(header)) == reply
 
 
 def test_logins_continue_and_tls_clients_reconnect(fleet, tmp_path):

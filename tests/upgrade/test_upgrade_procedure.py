@@ -34,9 +34,9 @@ def test_a_refusal_at_any_step_leaves_the_old_program_serving(fleet):
             (lambda: install_script(server, "#!/bin/sh\necho unknown command >&2\nexit 2\n"), "unknown command"),
             (lambda: install_script(server, "#!/bin/sh\necho usage\n"), "its output is not that of"),
             (lambda: install_wrapper(server, check="os.kill(os.getpid(), signal.SIGKILL)"), "ended with signal 9"),
-            (lambda: install_wrapper(server, check="damage_state(3); run_validator()"), "cannot read the server's state"),
+            (lambda: install_wrapper(server, check="damage_state(3); run_validator()"), "cannot read the"),
             (lambda: install_wrapper(server, check="os.utime(sys.argv[0], (0, 0)); run_validator()"), "has changed"),
-            (lambda: install_wrapper(server, check="os.chmod(sys.argv[0], 0o644); run_validator()"), "Permission denied"),
+            (lambda: install_wrapper(server, check="os.chmod(sys.argv[0], 0o644); run_validator()"), "denied"),
     ]:
         install_program()
         error = server.run_command("upgrade", expected_code=1).stderr

@@ -1,22 +1,15 @@
 """Upgrades of servers that lend and borrow, under checked load and with faults."""
 
-import random
-import signal
-import time
-from concurrent.futures import ThreadPoolExecutor
-
 from faults.history_run import HistoryRun
 from faults.ledger_checks import get_borrowed_pages
-from faults.racing_fleet import RacingFleet
 from support.fleet import make_tenant
 from support.processes import wait_until
 from support.programs import upgrade_server
 from support.values import make_incompressible_value
+from upgrade.interrupted_upgrades import run_interrupted_upgrades
 
 LONG_TIMEOUTS = {"lease_term": "20s", "read_timeout": "10s"}
 REMOTE_PAGE_COUNT = 24
-FAULT_COUNT = 6
-MAX_FAULT_DELAY_SECONDS = 0.15  # About as long as the command takes in a release build.
 
 
 def make_fixed_tenant(name, size="8MiB", **keys):
@@ -59,7 +52,8 @@ def test_a_server_that_lends_and_borrows_keeps_its_items_leases_and_connections(
                                 trading=LONG_TIMEOUTS)
     middle = fleet.add_server("middle", make_fixed_tenant("shop", max_remote=f"{REMOTE_PAGE_COUNT}MiB"),
                               make_fixed_tenant("carts", "64MiB", max_remote="0B"),
-                              make_tenant("archive", f"{8 + REMOTE_PAGE_COUNT}MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
+                              make_tenant("archive", f"{8 + REMOTE_PAGE_COUNT}MiB", floor="8MiB"),
+                              trading=LONG_TIMEOUTS)
     fleet.start()
     borrow_pages(borrower)
     fleet.add_server("lender", make_tenant("archive", "64MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
@@ -85,26 +79,5 @@ def test_a_server_that_lends_and_borrows_keeps_its_items_leases_and_connections(
     fleet.wait_until_exact()
 
 
-def test_kills_and_pauses_during_upgrades_give_no_old_value_and_lose_no_page(tmp_path):
-    generator = random.Random(47)
-    with RacingFleet(tmp_path, lease_term_seconds=5, read_timeout="10s") as fleet, ThreadPoolExecutor() as executor:
-        fleet.start()
-        with fleet.start_clients(preload=True, clients=2) as history:
-            for index in range(FAULT_COUNT):
-                history.wait_for_count("server_memtide_remote_hits", 200)
-                pair = [generator.choice(fleet.borrowers), max(fleet.lenders, key=lambda s: s.get_status()["lent_pages"])]
-                upgraded, peer = pair if index % 2 == 0 else reversed(pair)
-                command = executor.submit(upgraded.run_command, "upgrade", expected_code=None)
-                time.sleep(generator.uniform(0, MAX_FAULT_DELAY_SECONDS))
-                victim = peer if index >= 4 else upgraded
-                if index in (0, 1, 4):
-                    with fleet.pause_server(victim):
-                        time.sleep(0.3)
-                else:
-                    victim.send_signal(signal.SIGKILL)
-                    victim.wait_for_exit()
-                command.result()
-                if not victim.is_running():
-                    fleet.start_server(victim)
-            history.wait_for_count("server_memtide_remote_hits", 200)
-        fleet.measure_recovery()
+def test_interrupted_upgrades_give_no_old_value_and_lose_no_page(tmp_path):
+    assert run_interrupted_upgrades(tmp_path, round_count=6, seed=47)["hits"] > 0

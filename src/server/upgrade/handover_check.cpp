@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "base/system/file.h"
 #include "market/auction/market_policy.h"
 #include "migration/handover/validator_process.h"
 #include "server/control_loop.h"
@@ -80,6 +81,8 @@ class InertHost final : public ControlPlane::Host, private PageTransfer {
 
 void run_handover_check(const std::filesystem::path& config_path) {
   set_log_level("error");
+  // If both processes do not fit the memory limit, the kernel must end this one, and not the larger.
+  std::ignore = write_file("/proc/self/oom_score_adj", "1000");
   if (!ValidatorProcess::wait_for_state())
     exit_with_result(make_error("only `memtide upgrade` uses this command"));
   try {
