@@ -442,3 +442,8 @@ Failed gets of running servers: 159019. Wrong values: 0 in 76694995 gets. Audit:
 | First remote page, s into the surge | 6.50 / 6.50 / 6.50 |
 | Half of its peak of remote memory, s into the surge | 42.5 / 45.2 / 45.2 |
 | Peak RSS of the server, MiB | 934 / 1088 / 1089 |
+
+## 32 machines: why gets fail in `triple_load`
+
+The question: what does a connection of a failing machine look like from the server, and which of these ends the failures: shedding, the threads' scheduling, fewer packets, or fewer lenders?
+One machine cannot answer it, because the cause involves the tunnels' CPU time and the hosts' pauses. With 32 there are 8 surging machines, so two variants can run at once and then swap.
