@@ -47,8 +47,8 @@ class CacheAccess {
   void set_reservation_hook(const std::function<void()>* hook) { writer_.set_reservation_hook(hook); }
 
   // Sets each operation's hash and prefetches its index buckets and item. Best with 16 to 64 operations.
-  void prepare_operations(std::span<Operation> operations) {
-    prefetch_operations(context_.store, operations);
+  void prepare_operations(std::span<Operation> operations, PrefetchScope scope = PrefetchScope::kAllItems) {
+    prefetch_operations(context_.store, operations, scope);
   }
 
   // The result's views are valid until the next call on this object. A value of more than 20 bytes stays

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/arithmetic.h"
 #include "frontend/scheduling/arrival_tracker.h"
 #include "tests/frontend/session_client.h"
 
@@ -60,6 +61,27 @@ class OverloadTest : public testing::Test, private PageReader, private ClientCha
       send_gets(gets_per_millisecond);
       run_millisecond();
     }
+  }
+
+  // A get of a new key, and the set that follows its miss.
+  void send_fill() {
+    send_request(fmt::format("mg new{} q\r\n", fill_count_));
+    send_request(fmt::format("ms new{} 1 q\r\nv\r\n", fill_count_++));
+  }
+
+  // The client has at most 512 unanswered gets, and queues the others. Returns that queue's longest length.
+  size_t run_limited_client(size_t gets_per_millisecond, int millisecond_count, bool fills_misses) {
+    size_t unsent_count = 0;
+    size_t max_unsent_count = 0;
+    for (int millisecond = 0; millisecond < millisecond_count; ++millisecond) {
+      unsent_count += gets_per_millisecond;
+      const size_t count = std::min(unsent_count, subtract_saturating<size_t>(512, send_times_.size()));
+      send_gets(count);
+      if (fills_misses && millisecond % 100 == 0) send_fill();
+      max_unsent_count = std::max(max_unsent_count, unsent_count -= count);
+      run_millisecond();
+    }
+    return max_unsent_count;
   }
 
   void await_replies() {
@@ -120,6 +142,7 @@ class OverloadTest : public testing::Test, private PageReader, private ClientCha
   ArrivalTracker arrivals_;
   ByteBuffer input_;
   size_t get_count_ = 0;
+  size_t fill_count_ = 0;
 };
 
 TEST_F(OverloadTest, GetsAtThreeTimesTheLinksRateMissInsteadOfQueueing) {
@@ -214,7 +237,45 @@ TEST_F(OverloadTest, AConnectionThatCatchesUpAfterAPauseKeepsItsHits) {
   EXPECT_EQ(count_misses(), 0);
 }
 
-// Known issue: the rest of the backlog is in the client, so the server sees a pipeline of bounded depth.
+TEST_F(OverloadTest, AClientThatLimitsItsUnansweredGetsAndFillsItsMissesIsShed) {
+  EXPECT_LT(run_limited_client(3 * kLinkRate, 10'000, /*fills_misses=*/true), 3 * kLinkRate * 500)
+      << "half a second of gets, where two thirds of all would queue";
+  EXPECT_GT(count_hits(), kLinkRate * 10'000 / 2) << "the link stays busy for half of the time";
+  EXPECT_EQ(get_shed_count(), count_misses());
+
+  run_limited_client(kLinkRate / 2, 1500, /*fills_misses=*/true);
+  replies_.clear();
+  run_limited_client(kLinkRate / 2, 2000, /*fills_misses=*/true);
+  EXPECT_EQ(count_misses(), 0) << "shedding ends with the overload";
+}
+
+TEST_F(OverloadTest, AClientThatFillsItsMissesKeepsItsHitsAcrossPausesAndOutages) {
+  for (const Duration delay : {Duration(150ms), Duration(kMaxOutageWait), Duration(60ms)}) {
+    next_read_delay_ = delay;
+    run_limited_client(kLinkRate / 2, 700, /*fills_misses=*/true);
+  }
+  send_fill();
+  send_gets(1);
+  run_millisecond();
+  harness_.advance_time(1s);
+  run_limited_client(kLinkRate / 2, 700, /*fills_misses=*/true);
+  EXPECT_GE(max_latency_, 1s);
+  EXPECT_EQ(count_misses(), 0);
+}
+
+TEST_F(OverloadTest, AnOldFillOrAWriteWithoutAMissShedsNothing) {
+  send_fill();
+  run_open_loop(0, 2s);
+  for (int index = 0; index < 30; ++index) {
+    send_request(fmt::format("ms cart{} 1 q\r\nv\r\n", index));
+    run_limited_client(3 * kLinkRate, 100, /*fills_misses=*/false);
+  }
+  EXPECT_GT(max_latency_, 2 * read_timeout_);
+  EXPECT_EQ(count_misses(), 0);
+}
+
+// Known issue: the rest of the backlog is in the client, so the server sees a pipeline of bounded depth,
+// whose misses may be lost carts.
 TEST_F(OverloadTest, AClientThatLimitsItsUnansweredGetsIsShed) {
   size_t unsent_count = 0;
   for (int millisecond = 0; millisecond < 2000; ++millisecond) {

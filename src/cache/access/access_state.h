@@ -71,6 +71,7 @@ struct WriteState {
   uint32_t evicted_copy_count = 0;
   std::optional<Duration> wait_start;  // By SlotWaitQueue::get_clock.
   WriteRun write_run;
+  bool has_filled = false;  // See AccessState::take_fill_flag.
 };
 
 class AccessState {
@@ -111,6 +112,8 @@ class AccessState {
   // While set, only required reads start. Other operations find the remote items that they lack unavailable.
   void set_shedding(bool is_shedding) { is_shedding_ = is_shedding; }
   bool is_shedding() const { return is_shedding_; }
+  // True if an absent key has been stored after its miss since the last call.
+  bool take_fill_flag() { return std::exchange(write_state_.has_filled, false); }
   // See RemoteItems::renew_wait.
   bool has_waited_for_lender() const { return remote_items_.has_waited(); }
   Duration get_lender_wait_time() const { return remote_items_.get_wait_time(); }

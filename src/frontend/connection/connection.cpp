@@ -84,7 +84,10 @@ void Connection::record_events(uint32_t events, TimePoint now) {
         session_.needs_backlog_sample(now))
       session_.record_backlog(input_.get_bytes(), now);
   }
-  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(is_writable_, true)) end_line_wait();
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(is_writable_, true)) {
+    end_line_wait();
+    session_.record_client_wait();
+  }
   unblock_sender();
   if (!can_execute()) read_ahead_.update(now);
 }

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/system/cpu_time.h"
+#include "frontend/connection/coalescing_page_reader.h"
 
 namespace memtide {
 namespace {
@@ -29,7 +30,7 @@ Worker::Worker(uint32_t index, LoadBalancer& balancer, const PageReaderFactory& 
       balancer_(balancer),
       epoll_set_(io_context_, epoll_create1(EPOLL_CLOEXEC)),
       interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      page_reader_(make_page_reader(io_context_)) {
+      page_reader_(std::make_unique<CoalescingPageReader>(io_context_, make_page_reader(io_context_))) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = nullptr}};
   if (epoll_ctl(epoll_set_.native_handle(), EPOLL_CTL_ADD, interrupt_descriptor_, &event) != 0) {
     throw std::system_error(errno, std::system_category(), "cannot create a worker's eventfd");

@@ -1,6 +1,7 @@
 #include "frontend/scheduling/backlog_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace memtide {
 namespace {
@@ -13,6 +14,8 @@ constexpr int kOverloadTimeouts = 20;
 // Shedding extends the overload by this multiple of the time that the shed input has queued. So it ends if
 // less than an eighth of the time is spent like that, as in occasional pauses.
 constexpr int kExtensionFactor = 8;
+// In read timeouts. One wait counts as one at most, so that a pause or a large multi-get sheds nothing.
+constexpr int kMaxLateTimeouts = 4;
 
 }  // namespace
 
@@ -23,7 +26,24 @@ void BacklogMonitor::record_backlog(const QueueState& queue, size_t get_count) {
   ++growth_count_;
 }
 
+void BacklogMonitor::update_late_time(const QueueState& queue) {
+  const Duration elapsed = queue.now - std::exchange(check_time_, queue.now);
+  if (queue.is_late() && queue.is_remote_bound) {
+    const Duration max_late_time = kMaxLateTimeouts * queue.read_timeout;
+    late_time_ = std::min(late_time_ + std::min(elapsed, queue.read_timeout), max_late_time);
+    is_catching_up_ |=
+        late_time_ == max_late_time && fill_time_ > queue.now - (kOverloadTimeouts * queue.read_timeout);
+    return;
+  }
+  // Requests that are late without lenders show that the connection has not caught up.
+  const Duration late_part = is_catching_up_ && queue.is_late() ? queue.now - queue.arrival_time : Duration();
+  late_time_ -= std::clamp(elapsed - late_part, Duration(), late_time_);
+  is_catching_up_ &= late_time_ > Duration();
+}
+
 bool BacklogMonitor::check_shedding(const QueueState& queue, bool has_started_reads) {
+  update_late_time(queue);
+  if (is_catching_up_) return !has_started_reads;
   if (!queue.is_late()) {
     peak_get_count_ = 0;
     growth_count_ = 0;

@@ -4,7 +4,11 @@
 // A long queue alone proves nothing. A multi-get, a pipeline of bounded depth and a pause each cause one, and
 // their gets should hit. So a connection is overloaded only once its backlog has kept growing while it waited
 // for lenders. It then sheds its input whenever the oldest request has queued for `read_timeout`, until that
-// becomes rare. See journal/overloaded-connections.md.
+// becomes rare.
+//
+// A client that limits its unanswered requests hides that growth. But if it fills the keys that miss, a miss
+// costs it one database read, as in a local cache. So its connection also sheds once it has mostly been late
+// for lenders, until it has been timely for as long. See journal/overloaded-connections.md.
 //
 // Reads no clock. Not thread-safe.
 #pragma once
@@ -23,6 +27,8 @@ class BacklogMonitor {
     TimePoint now;
     TimePoint arrival_time;  // Of the oldest unexecuted request.
     Duration read_timeout{};
+    // That input has needed lenders, and has since the last check waited only for them or for its worker.
+    bool is_remote_bound = false;
   };
 
   // Input has arrived while the connection waits for lenders. If this is true, call record_backlog.
@@ -32,19 +38,28 @@ class BacklogMonitor {
   // `get_count` is that of the unexecuted gets. In bytes, one large set would hide their growth.
   void record_backlog(const QueueState& queue, size_t get_count);
   // A lender's silence explains the growth so far. Only growth beyond the present peak counts.
-  void record_outage() { growth_count_ = 0; }
+  void record_outage() {
+    growth_count_ = 0;
+    late_time_ = {};
+  }
+  // The client has delayed its own requests, by reading no replies.
+  void record_client_wait() { late_time_ = {}; }
+  // The client has stored an absent key after its miss.
+  void record_fill(TimePoint now) { fill_time_ = now; }
 
   // The connection continues with its oldest request. Returns true if the gets of its input are shed. With
   // `has_started_reads`, that request completes them first, and may still reveal an outage.
   bool check_shedding(const QueueState& queue, bool has_started_reads);
   bool is_overloaded(TimePoint now) const {
-    return growth_count_ >= kOverloadGrowthCount || now < overload_end_time_;
+    return is_catching_up_ || growth_count_ >= kOverloadGrowthCount || now < overload_end_time_;
   }
 
  private:
   // More would miss clients that limit their unanswered requests, and fewer would shed a pipeline that takes
   // a while to send.
   static constexpr int kOverloadGrowthCount = 6;
+
+  void update_late_time(const QueueState& queue);
 
   // These three describe the time since the connection last had a timely request.
   size_t peak_get_count_ = 0;
@@ -53,6 +68,11 @@ class BacklogMonitor {
 
   TimePoint overload_end_time_ = TimePoint::min();
   TimePoint shedding_time_ = TimePoint::min();  // The latest.
+
+  Duration late_time_{};  // The recent time with late, remote-bound requests, less all other time.
+  TimePoint check_time_;  // The latest.
+  TimePoint fill_time_ = TimePoint::min();  // Likewise.
+  bool is_catching_up_ = false;             // All gets are shed until `late_time_` is 0.
 };
 
 }  // namespace memtide

@@ -31,7 +31,7 @@ size_t select_requests(SessionCall& call, CacheAccess& access, InputScan::Positi
       position.offset += decode_requests(position.decoder, input.substr(position.offset), batch,
                                          std::min(index + kRequestGroupSize, max_size));
       if (index == batch.size()) break;
-      access.prepare_operations(batch.get_operations().subspan(index));
+      access.prepare_operations(batch.get_operations().subspan(index), PrefetchScope::kRemoteItems);
     }
     const size_t size_bound = batch.get_operations()[index].get_remote_size_bound();
     if (byte_count > 0 && byte_count + size_bound > max_bytes) break;

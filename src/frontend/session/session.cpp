@@ -53,6 +53,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
   if (access_state_.get_lender_wait_time() - lender_wait_time >= queue.read_timeout)
     backlog_monitor_.record_outage();
+  if (access_state_.take_fill_flag()) backlog_monitor_.record_fill(now);
   sequencer_.finish_call(input_bytes - input.size(),
                          call.progress.state == State::kNeedsInput && input.empty());
   remote_reads_.finish_call(call, input_bytes - input.size(), sequencer_.get_executed_count());
@@ -109,6 +110,8 @@ void Session::record_latency(const Progress& progress) {
   }
   has_awaited_remote_ =
       progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state != State::kNeedsInput);
+  is_remote_bound_ =
+      progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state == State::kYielded);
 }
 
 void Session::sample_keys(size_t request_count, TimePoint now) {

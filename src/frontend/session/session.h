@@ -58,6 +58,7 @@ class Session final {
     return backlog_monitor_.is_sample_due(get_queue_state(now));
   }
   void record_backlog(std::string_view input, TimePoint now);
+  void record_client_wait() { backlog_monitor_.record_client_wait(); }
   // The last byte of a read has arrived at `arrival_time`.
   void record_read(TimePoint arrival_time) {
     sequencer_.record_read(arrival_time, channel_.has_peer_closed());
@@ -121,7 +122,7 @@ class Session final {
 
   void configure_decoder(DecoderState& decoder) const;
   BacklogMonitor::QueueState get_queue_state(TimePoint now) const {
-    return {now, arrival_time_, context_->page_reader.get_read_timeout()};
+    return {now, arrival_time_, context_->page_reader.get_read_timeout(), is_remote_bound_};
   }
   void process_group(Call& call);
   // Of the batch's first `request_count` requests.
@@ -165,6 +166,7 @@ class Session final {
   AccessState access_state_;
   RemoteReads remote_reads_;
   bool has_awaited_remote_ = false;  // For the current input.
+  bool is_remote_bound_ = false;     // See BacklogMonitor::QueueState.
   WriteSequencer sequencer_;
   TimePoint arrival_time_;
   BacklogMonitor backlog_monitor_;

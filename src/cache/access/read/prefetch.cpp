@@ -17,7 +17,8 @@ using RemoteEntries = boost::container::static_vector<IndexEntry, kPrefetchGroup
 
 // Sets the operation's hints from its first candidate, and prefetches what it will read of a local record.
 [[gnu::always_inline]] inline void prefetch_record(ItemStore& store, Operation& operation,
-                                                   Candidates candidates, RemoteEntries& remote_entries) {
+                                                   Candidates candidates, RemoteEntries& remote_entries,
+                                                   PrefetchScope scope) {
   if (!candidates.find_next()) {
     prefetch_line(&store.get_index().get_lock(operation.hash));  // Its version confirms the miss.
     store.get_recent_misses().prefetch_key(operation.hash);
@@ -45,6 +46,7 @@ using RemoteEntries = boost::container::static_vector<IndexEntry, kPrefetchGroup
     return;
   }
   operation.likely_slot = &candidates.get_slot();
+  if (scope == PrefetchScope::kRemoteItems) return;
   if (!is_get) prefetch_for_write(operation.likely_slot);
   const char* record = segment + store.get_geometry().get_offset(entry);
   // The lines of a small record without a branch. The last can lie beyond the page, but within the arena's
@@ -58,7 +60,7 @@ using RemoteEntries = boost::container::static_vector<IndexEntry, kPrefetchGroup
 }
 
 // First the buckets, then the records, so that the cache misses of each overlap.
-[[gnu::flatten]] void prefetch_group(ItemStore& store, std::span<Operation> operations) {
+[[gnu::flatten]] void prefetch_group(ItemStore& store, std::span<Operation> operations, PrefetchScope scope) {
   Index& index = store.get_index();
   std::array<BucketPair, kPrefetchGroupSize> buckets;  // NOLINT(*-member-init): set before use.
   for (size_t position = 0; position < operations.size(); ++position) {
@@ -81,7 +83,7 @@ using RemoteEntries = boost::container::static_vector<IndexEntry, kPrefetchGroup
     operation.read_size_bound = 0;
     if (operation.opcode != Opcode::kNone)
       prefetch_record(store, operation, index.find_candidates(operation.hash, buckets[position]),
-                      remote_entries);
+                      remote_entries, scope);
   }
   const Log& log = store.get_log();
   for (const IndexEntry entry : remote_entries)
@@ -91,9 +93,10 @@ using RemoteEntries = boost::container::static_vector<IndexEntry, kPrefetchGroup
 
 }  // namespace
 
-void prefetch_operations(ItemStore& store, std::span<Operation> operations) {
+void prefetch_operations(ItemStore& store, std::span<Operation> operations, PrefetchScope scope) {
   for (size_t first = 0; first < operations.size(); first += kPrefetchGroupSize) {
-    prefetch_group(store, operations.subspan(first, std::min(kPrefetchGroupSize, operations.size() - first)));
+    prefetch_group(store, operations.subspan(first, std::min(kPrefetchGroupSize, operations.size() - first)),
+                   scope);
   }
 }
 

@@ -12,6 +12,8 @@ inline IndexEntry classify_write(const AccessContext& context, const Operation& 
   if (replaced_entry.is_empty()) {
     history.was_evicted = context.store.get_index().has_ghost(operation.hash);
     history.follows_miss = context.store.get_recent_misses().has_key(operation.hash);
+    context.write_state.has_filled |=
+        history.follows_miss && operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kAdd;
   } else {
     history.replaced_class = static_cast<eviction::ItemClass>(replaced_entry.item_class);
   }
