@@ -168,6 +168,8 @@ MUTATIONS = [
              "opening_time_ = opening_time;", "", ["transport_test"]),
     Mutation("shedding on an overloaded connection", "src/frontend/scheduling/backlog_monitor.cpp",
              "++growth_count_;", "", ["frontend_test"]),
+    Mutation("shedding for a late client that fills its misses", "src/frontend/scheduling/backlog_monitor.h",
+             "fill_time_ = now;", "(void)now;", ["frontend_test"]),
     Mutation("exemption of bounded pipelines from shedding", "src/frontend/scheduling/backlog_monitor.cpp",
              "peak_get_count_ = get_count;", "", ["frontend_test"]),
     Mutation("exemption of fills from waits", "src/cache/space/slot_wait_queue.cpp",
