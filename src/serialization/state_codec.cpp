@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <climits>
-#include <cstring>
 
 namespace memtide {
 
@@ -31,43 +30,44 @@ void StateWriter::grow_buffer(size_t byte_count) {
   bytes_.resize(size_ + std::max(byte_count, kMinGrowthBytes));
 }
 
-StateReader::StateReader(std::string_view bytes)
-    : bytes_(bytes),
-      input_(reinterpret_cast<const uint8_t*>(bytes.data()), std::min<int64_t>(std::ssize(bytes), INT_MAX)) {
-  read_tag();
-}
-
 void StateReader::finish_input() {
-  while (tag_ != 0) skip_field();
-  check_input(std::cmp_equal(input_.CurrentPosition(), bytes_.size()), "a malformed tag");
+  while (tag_ != kEndTag) skip_field();
+  check_input(position_ == bytes_.size(), "a malformed tag");
 }
 
 void StateReader::throw_error(const char* problem) const {
-  throw StateError(
-      fmt::format("the state has {} at byte {} of {}", problem, input_.CurrentPosition(), bytes_.size()));
+  throw StateError(fmt::format("the state has {} at byte {} of {}", problem, position_, bytes_.size()));
+}
+
+std::string_view StateReader::take_bytes(uint64_t byte_count) {
+  check_input(byte_count <= bytes_.size() - position_, "a truncated field");
+  const std::string_view bytes = bytes_.substr(position_, byte_count);
+  position_ += byte_count;
+  read_tag();
+  return bytes;
 }
 
 double StateReader::read_double() {
   check_type(WireType::kFixed64);
   uint64_t bits = 0;
-  check_input(input_.ReadLittleEndian64(&bits), "a truncated number");
-  read_tag();
+  google::protobuf::io::CodedInputStream::ReadLittleEndian64FromArray(
+      reinterpret_cast<const uint8_t*>(take_bytes(sizeof(bits)).begin()), &bits);
   return std::bit_cast<double>(bits);
 }
 
 std::string_view StateReader::read_bytes() {
   check_type(WireType::kBytes);
-  int byte_count = 0;
-  check_input(input_.ReadVarintSizeAsInt(&byte_count) && input_.Skip(byte_count), "a truncated string");
-  const std::string_view bytes = bytes_.substr(input_.CurrentPosition() - byte_count, byte_count);
-  read_tag();
-  return bytes;
+  return take_bytes(take_varint());
 }
 
 void StateReader::skip_field() {
-  check_input(google::protobuf::internal::WireFormatLite::SkipField(&input_, tag_),
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const uint8_t*>(bytes_.data()) + position_,
+      static_cast<int>(std::min<size_t>(bytes_.size() - position_, INT_MAX)));
+  check_input(tag_ <= UINT32_MAX &&
+                  google::protobuf::internal::WireFormatLite::SkipField(&input, static_cast<uint32_t>(tag_)),
               "a malformed or missing field");
-  read_tag();
+  take_bytes(input.CurrentPosition());
 }
 
 }  // namespace memtide

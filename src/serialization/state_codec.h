@@ -200,7 +200,7 @@ class StateWriter : public state_codec::Visitor {
 // Throws StateError. A std::string_view that it reads points into its input.
 class StateReader : public state_codec::Visitor {
  public:
-  explicit StateReader(std::string_view bytes);
+  explicit StateReader(std::string_view bytes) : bytes_(bytes) { read_tag(); }
 
   template <typename... Fields>
   void operator()(Fields&&... fields) {
@@ -216,6 +216,8 @@ class StateReader : public state_codec::Visitor {
 
  private:
   using WireType = state_codec::WireType;
+
+  static constexpr uint64_t kEndTag = UINT64_MAX;
 
   template <typename T>
   void read_field(T& value) {
@@ -244,7 +246,7 @@ class StateReader : public state_codec::Visitor {
     } else if constexpr (Engine<T>) {
       check_input(!(std::istringstream(read_value<std::string>()) >> value).fail(), "a malformed engine");
     } else {
-      const uint32_t number = tag_ >> 3;
+      const auto number = static_cast<uint32_t>(tag_ >> 3);
       check_type(WireType::kStartGroup);
       read_tag();
       read_group(value);
@@ -319,14 +321,27 @@ class StateReader : public state_codec::Visitor {
   template <typename T>
   void read_size(T& container) {
     if (!seek_field(state_codec::kSizeField)) return;
-    [[maybe_unused]] const size_t size = read_varint(bytes_.size() - input_.CurrentPosition());
+    [[maybe_unused]] const size_t size = read_varint(bytes_.size() - position_);
     if constexpr (state_codec::Reservable<T>) container.reserve(size);
   }
 
   bool seek_field(uint32_t number) const {
     return tag_ >> 3 == number && static_cast<WireType>(tag_ % 8) != WireType::kEndGroup;
   }
-  [[gnu::always_inline]] void read_tag() { tag_ = input_.ReadTagNoLastTag(); }
+  [[gnu::always_inline]] void read_tag() { tag_ = position_ == bytes_.size() ? kEndTag : take_varint(); }
+  // CodedInputStream makes a call for each number of more than one byte, which takes twice the time.
+  [[gnu::always_inline]] uint64_t take_varint() {
+    uint64_t value = 0;
+    for (size_t position = position_, shift = 0; position < bytes_.size() && shift < 64; shift += 7) {
+      const auto byte = static_cast<uint8_t>(bytes_[position++]);
+      value |= uint64_t{byte & 0x7FU} << shift;
+      if (byte >= 0x80) continue;
+      position_ = position;
+      return value;
+    }
+    throw_error("a truncated number");
+  }
+  std::string_view take_bytes(uint64_t byte_count);
   void check_input(bool condition, const char* problem) const {
     if (!condition) [[unlikely]] {
       throw_error(problem);
@@ -338,8 +353,8 @@ class StateReader : public state_codec::Visitor {
   }
   [[gnu::always_inline]] uint64_t read_varint(uint64_t max_value) {
     check_type(WireType::kVarint);
-    uint64_t value = 0;
-    check_input(input_.ReadVarint64(&value) && value <= max_value, "a truncated or too large number");
+    const uint64_t value = take_varint();
+    check_input(value <= max_value, "a too large number");
     read_tag();
     return value;
   }
@@ -352,8 +367,8 @@ class StateReader : public state_codec::Visitor {
   }
 
   const std::string_view bytes_;
-  google::protobuf::io::CodedInputStream input_;
-  uint32_t tag_ = 0;  // Of the next field. 0 at the end of the input.
+  size_t position_ = 0;
+  uint64_t tag_ = kEndTag;  // Of the next field.
 };
 
 // `objects` become the fields 1, 2 and so on.

@@ -1,6 +1,6 @@
 #include "cache/space/segment_order.h"
 
-#include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <utility>
 #include <vector>
 
@@ -43,11 +43,11 @@ void SegmentOrder::restore_segments(const Log& log) {
     if (group <= Group::kOverflow) queue.emplace_back(position, &segment);
   }
   for (size_t index = 0; index < kGroupCount; ++index) {
-    std::ranges::sort(groups[index]);
+    boost::sort::pdqsort(groups[index].begin(), groups[index].end());
     by_deadline_[index].insert(groups[index].begin(), groups[index].end());
     counts_[index] = by_deadline_[index].size();
   }
-  std::ranges::sort(queue);
+  boost::sort::pdqsort(queue.begin(), queue.end());
   for (const auto& [position, segment] : queue) {
     segment->maintenance.queue_position = ++last_position_;
     by_age_.emplace_hint(by_age_.end(), last_position_, segment);
