@@ -103,15 +103,17 @@ uint32_t promote_replicas(Market& market, const TenantAccount& account, std::spa
   uint32_t requested_pages = 0;
   uint32_t deferred_pages = 0;
   const std::vector<ReplicaLease> replica_leases = market.get_replica_leases();
-  for (const auto& [lender, pages] : market.list_replica_pages(state.id, first_lender, page_count)) {
-    const auto is_busy = [&, lender = lender](const ReplicaLease& other) {
+  for (const auto& entry : market.list_replica_pages(state.id, first_lender, page_count)) {
+    const Incarnation lender = entry.first;
+    const std::vector<LeasedPage>& pages = entry.second;
+    const auto is_busy = [&](const ReplicaLease& other) {
       return other.tenant == state.id && other.lender == lender && other.has_open_request;
     };
     if (std::ranges::any_of(replica_leases, is_busy)) {
       deferred_pages += pages.size();
       continue;
     }
-    const auto lease = std::ranges::find_if(leases, [&, lender = lender](const BorrowedLease& other) {
+    const auto lease = std::ranges::find_if(leases, [&](const BorrowedLease& other) {
       return other.tenant == state.id && other.lender == lender;
     });
     // The pages are empty ones to their lender, so credit buys them. They hold items from the start.

@@ -152,13 +152,12 @@ void ServerProcess::vacate_remote_pages(TenantId tenant, Incarnation lender, uin
 }
 
 void ServerProcess::return_unused_replicas(TenantId tenant) {
-  for (auto& [lender, pages] : tenants_.at(tenant).cache.get_replicas().take_unused_pages()) {
-    schedule_action(draw_cache_delay(),
-                    [this, tenant, lender = lender, pages = std::move(pages)](ServerProcess&) {
-                      run_step([tenant, lender, pages](Tracker& tracker, TimePoint now) {
-                        tracker.on_remote_pages_released(tenant, lender, pages, now);
-                      });
-                    });
+  for (const auto& unused : tenants_.at(tenant).cache.get_replicas().take_unused_pages()) {
+    schedule_action(draw_cache_delay(), [this, tenant, unused](ServerProcess&) {
+      run_step([tenant, unused](Tracker& tracker, TimePoint now) {
+        tracker.on_remote_pages_released(tenant, unused.first, unused.second, now);
+      });
+    });
   }
 }
 
