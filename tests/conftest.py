@@ -13,11 +13,14 @@ SLOW_DIRECTORIES = {"faults", "sim"}
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "own_network: see support/namespace.py")
+    config.addinivalue_line("markers", "starts_first: takes minutes with a sanitizer, so it would finish last")
 
 
 def pytest_collection_modifyitems(items):
     """Mixes the slow tests, which need several cores each, with the first 60% of the others, which mostly sleep."""
     def get_position(item):
+        if item.get_closest_marker("starts_first") is not None:
+            return 0
         return zlib.crc32(item.nodeid.encode()) * (0.6 if item.path.parent.name in SLOW_DIRECTORIES else 1)
 
     items.sort(key=get_position)

@@ -1,5 +1,7 @@
 """A key rotation, then a drain and a restart of every server, under load."""
 
+import pytest
+
 from faults.fault_fleet import FaultFleet, count_leased_pages, get_first_endpoint
 from faults.history_run import HistoryRun
 from faults.hit_retention import measure_retention, wait_until_no_misses
@@ -49,6 +51,7 @@ def check_retention(event, retention, page_count):
     assert kept_share >= MIN_KEPT_SHARE
 
 
+@pytest.mark.starts_first
 def test_rolling_maintenance_keeps_values_and_hits(tmp_path):
     key_paths = [tmp_path / "old.key", tmp_path / "new.key"]
     for path in key_paths:

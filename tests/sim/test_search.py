@@ -3,6 +3,8 @@
 import csv
 import subprocess
 
+import pytest
+
 from support.processes import BINARY_DIRECTORY, is_sanitizer_build
 
 
@@ -14,6 +16,7 @@ def run_search(directory, *arguments):
     return list(csv.DictReader((directory / "search-results" / "results.csv").read_text().splitlines())), result.stderr
 
 
+@pytest.mark.starts_first
 def test_cache_stays_within_the_bounds_of_lru(tmp_path):
     # The results do not depend on the build, so a slow one runs only enough seeds to check memory accesses.
     seed_count, max_size = ("20", "64MiB") if is_sanitizer_build() else ("32", "128MiB")

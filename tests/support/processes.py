@@ -5,7 +5,9 @@ import os
 import re
 import subprocess
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, TypeVar
 
@@ -19,12 +21,32 @@ SANITIZER_REPORT = re.compile(r"(ERROR|WARNING|FATAL|SUMMARY): \w+Sanitizer|: ru
 
 # The parent-death signal follows the thread that started a process, so one long-lived thread starts them all.
 _starter_thread = ThreadPoolExecutor(max_workers=1)
+_started_processes: weakref.WeakSet[subprocess.Popen] = weakref.WeakSet()
 
 
 def start_process(*arguments: object, **popen_options: Any) -> subprocess.Popen:
     """Starts a process that the kernel kills if the test run dies."""
     command = ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)]
-    return _starter_thread.submit(subprocess.Popen, command, **popen_options).result()
+    process = _starter_thread.submit(subprocess.Popen, command, **popen_options).result()
+    _started_processes.add(process)
+    return process
+
+
+def measure_cpu_slowdown() -> float:
+    """Returns how long the threads of the running start_process children have been runnable, for each CPU second.
+
+    It is 1 on an idle machine, and without the kernel's statistics.
+    """
+    running_ns = waiting_ns = 0
+    for process in list(_started_processes):
+        if process.returncode is not None:
+            continue
+        with suppress(OSError):  # The process or a thread has exited.
+            for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat"):
+                fields = path.read_bytes().split()
+                running_ns += int(fields[0])
+                waiting_ns += int(fields[1])
+    return 1 + waiting_ns / max(1, running_ns)
 
 
 def get_memory_bytes(process_id: int, field: str) -> int:
@@ -60,11 +82,18 @@ def run_memtide(*arguments: object, expected_code: int | None = 0) -> subprocess
 
 def wait_until(predicate: Callable[[], T | None], description: str = "the condition",
                timeout: float | None = None) -> T:
-    """Returns the first true result of `predicate`, or fails after `timeout` seconds, by default scale_timeout(60)."""
+    """Returns the first true result of `predicate`, or fails after `timeout` seconds, by default scale_timeout(60).
+
+    In a sanitizer build, the default omits the share of the time in which the test's processes wait for a CPU.
+    """
+    omits_cpu_waits = timeout is None and is_sanitizer_build()
     if timeout is None:
         timeout = scale_timeout(60)
-    deadline = time.monotonic() + timeout
+    start_time = time.monotonic()
     while not (result := predicate()):
-        assert time.monotonic() < deadline, f"timed out after {timeout} s waiting for {description}"
+        if (seconds := time.monotonic() - start_time) >= timeout:
+            slowdown = measure_cpu_slowdown()
+            assert omits_cpu_waits and seconds < timeout * slowdown, (
+                f"timed out after {seconds:.0f} s waiting for {description}, at a CPU slowdown of {slowdown:.1f}")
         time.sleep(0.05)
     return result

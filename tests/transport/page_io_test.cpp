@@ -203,7 +203,9 @@ TEST_F(PageIoTest, SilentLenderTimesOutAndRecovers) {
   ASSERT_TRUE(wait_until([&] { return borrower_.get_lender_events().size() == 2; }));
   EXPECT_EQ(borrower_.get_lender_events(), (std::vector{LenderEvent::kUnreachable, LenderEvent::kReachable}));
   EXPECT_FALSE(lender_.handle->is_suspect());
-  EXPECT_EQ(borrower_.read_item(page_, 0, 5), "bytes");
+  // A probe can be answered before the overdue read, whose connection refuses reads until then.
+  ASSERT_TRUE(wait_until([&] { return borrower_.read_item(page_, 0, 5) == "bytes"; }));
+  EXPECT_EQ(borrower_.get_lender_events().size(), 2);
 }
 
 TEST_F(PageIoTest, RequiredReadWaitsUntilTheLenderHasBeenSilentForTheWholeWait) {
