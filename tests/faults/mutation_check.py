@@ -81,7 +81,7 @@ MUTATIONS = [
              "subtract_saturating(record.page_count, record.floor_pages)", "record.page_count",
              ["ledger_test", "fault_scenario_test"]),
     Mutation("quarantine", "src/cluster/lease/lender_session.cpp",
-             "set_quarantined(indexes, true)", "set_quarantined(indexes, false)",
+             "(pending.quarantined_pages, true)", "(pending.quarantined_pages, false)",
              ["tracker_test", "fault_scenario_test"]),
     Mutation("lease expiry", "src/cluster/lease/lender_session.cpp",
              "validity = get_lease_validity(context_.lease_term)", "validity = std::chrono::hours(1000)",
