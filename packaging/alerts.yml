@@ -88,6 +88,14 @@ groups:
         annotations:
           summary: "{{ $labels.tenant }} received corrupt bytes from a lender, and answered with misses."
 
+      - alert: MemtideWarmingUnsafe
+        expr: >-
+          max without (state) (memtide_tenant_warming_state{state=~"ending|ended"}) == 1
+          or increase(memtide_tenant_warming_foreign_writes_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.tenant }} on {{ $labels.instance }} and its warm_from source may differ."
+
       - alert: MemtideTenantFlushed
         expr: increase(memtide_tenant_flushes_total[5m]) > 0
         labels: {severity: info}

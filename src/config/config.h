@@ -110,7 +110,7 @@ struct TenantConfig {
   std::optional<Duration> idle_age;              // Overrides TradingConfig::idle_age.
   std::optional<uint64_t> max_client_bandwidth;  // Of replies, in bytes per second.
   std::optional<HostPort> warm_from;
-  Duration warm_timeout = std::chrono::seconds(1);
+  Duration warm_timeout = std::chrono::milliseconds(500);
   uint64_t warm_bandwidth = 32 * kMiB;  // In bytes per second.
   uint32_t max_connections = 16384;
   uint64_t max_buffered_bytes = 64 * kMiB;  // Over all of the tenant's connections.

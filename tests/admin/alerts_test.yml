@@ -21,12 +21,18 @@ tests:
       - {series: 'memtide_tenant_authentication_failures_total{tenant="b"}', values: 0+0x25 1+0x4}
       - {series: 'memtide_tenant_certificate_expiry_seconds{tenant="a"}', values: 1100000+0x30}
       - {series: 'memtide_tenant_certificate_expiry_seconds{tenant="b"}', values: 1300000+0x30}
+      - {series: 'memtide_tenant_warming_state{tenant="a",state="ended"}', values: 1+0x30}
+      - {series: 'memtide_tenant_warming_state{tenant="b",state="ended"}', values: 0+0x30}
+      - {series: 'memtide_tenant_warming_state{tenant="b",state="copied"}', values: 1+0x30}
+      - {series: 'memtide_tenant_warming_foreign_writes_total{tenant="c"}', values: 0+1x30}
     promql_expr_test:
       - expr: count by (alertname, instance, lender, tenant) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="MemtideServerDown",instance="dead"}', value: 1}
           - {labels: '{alertname="MemtideLenderSlow",lender="slow"}', value: 1}
+          - {labels: '{alertname="MemtideWarmingUnsafe",tenant="a"}', value: 1}
+          - {labels: '{alertname="MemtideWarmingUnsafe",tenant="c"}', value: 1}
           - {labels: '{alertname="MemtideTenantFlushed",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideRemoteItemsLost",tenant="a"}', value: 1}
           - {labels: '{alertname="MemtideAuthenticationsFailing",tenant="a"}', value: 1}

@@ -46,6 +46,7 @@ def test_the_alert_rules_fire_for_their_incidents():
 
 def test_the_alert_rules_are_valid_and_documented(remote_tenant, tmp_path):
     remote_tenant.server.config["tenant"][0].update(issue_certificate(tmp_path, "server").get_tenant_keys())
+    remote_tenant.server.config["tenant"][0]["warm_from"] = remote_tenant.lender.get_tenant_config("archive")["listen"]
     remote_tenant.server.apply_config()
     subprocess.run(["promtool", "check", "rules", ALERT_RULES], check=True)
     rules = ALERT_RULES.read_text()

@@ -197,6 +197,13 @@ MUTATIONS = [
              "context_.now + notice.progress_timeout", "context_.now", ["tracker_test"]),
     Mutation("idle pages for a late recall", "src/market/auction/market_policy.cpp",
              "account.get_bridging_pages()", "0 * account.get_bridging_pages()", ["market_test"]),
+    Mutation("invalidation of a warming source", "src/frontend/session/warming_gate.cpp",
+             "(!is_write || entry->second.needs_invalidation)", "true", ["warming_test"]),
+    Mutation("copies in flight before a write", "src/migration/warming/warmer.cpp",
+             "return host_.add_items(std::move(replies.items), resume);",
+             "host_.add_items(std::move(replies.items), [] {});", ["warming_test"]),
+    Mutation("durable end of warming", "src/migration/warming/warmer.cpp",
+             "set_phase(Phase::kEnding);", "set_phase(Phase::kEnded);", ["warming_test"]),
 ]
 
 

@@ -51,6 +51,10 @@ TEST(SourceProtocolTest, RejectsMalformedReplies) {
   }
 }
 
+TEST(SourceProtocolTest, ErrorTextHasNoKey) {
+  EXPECT_THAT(parse_replies("key=secret%\n", 100).at(0).text, testing::Not(testing::HasSubstr("secret")));
+}
+
 TEST(SourceProtocolTest, KeyCannotInjectACommand) {
   EXPECT_EQ(format_source_delete("a\r\nflush_all"), "md YQ0KZmx1c2hfYWxs b\r\n");
   EXPECT_TRUE(is_addressable_at_source(std::string(250, '\xC3')));

@@ -3,12 +3,14 @@
 import json
 import subprocess
 import time
+from urllib.parse import unquote_to_bytes
 
 import pytest
 from pymemcache.client.base import Client
 
 from support.fleet import TIMEOUT_SECONDS, make_tenant
 from support.processes import run_memtide, wait_until
+from support.programs import upgrade_server
 from support.text_connection import TextConnection, format_store
 from warming.sources import Memcached
 
@@ -53,6 +55,7 @@ def test_migration_keeps_items_flags_and_ttls_and_the_way_back(fleet, memcached)
     del items["cart:2"]
     wait_for_state(server, "copied")
     assert server.get_metric("tenant_warming_invalidations_total", "carts") == 3
+    assert "Warming:  1 copied;" in server.run_command("status").stdout
     assert server.get_metric("tenant_items", "carts") == len(items) + 1
     assert source.get_many(items) == {key: items[key] for key in items.keys() - {"cart:1", "cart:3"}}
 
@@ -128,6 +131,25 @@ def test_tenant_does_not_warm_from_itself(fleet):
     fleet.start()
     wait_for_state(server, "unreachable")
     assert server.connect("carts").get("cart") is None
+
+
+def test_upgrade_continues_warming_and_a_dump(fleet, memcached):
+    source = connect_client(memcached.endpoint)
+    assert source.set_many({"a": b"old", "b": b"old"}) == []
+    server = start_server(fleet, warm_from=memcached.address)
+    # Each byte of the padding takes three in the dump, which so exceeds the sockets' buffers.
+    keys = [b"%d" % index + b"/" * 200 for index in range(20_000)]
+    dump = TextConnection(server.get_endpoint("carts"))
+    dump.send_bytes(b"".join(format_store(key, b"x", b" noreply") for key in keys))
+    assert dump.send_request(format_store(b"a", b"new")) == b"STORED"
+    lines = [dump.send_request(b"lru_crawler metadump all\r\n")]
+    upgrade_server(server)
+    client = server.connect("carts")
+    assert client.get("a") == b"new" and client.append("b", b"+") and client.get("b") == b"old+"
+    assert source.get_many(["a", "b"]) == {}
+    lines += iter(dump.read_line, b"END")
+    listed_keys = [unquote_to_bytes(line.split()[0].removeprefix(b"key=")) for line in lines]
+    assert sorted(key for key in listed_keys if key != b"b") == sorted([*keys, b"a"])
 
 
 def test_memcached_tool_dumps_both_tiers(remote_tenant):

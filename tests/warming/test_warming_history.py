@@ -8,6 +8,7 @@ import pytest
 
 from faults.history_run import HistoryRun
 from support.fleet import make_tenant
+from support.programs import upgrade_server
 from support.text_connection import TextConnection
 from warming.sources import Memcached, Relay
 
@@ -57,3 +58,20 @@ def test_no_old_value_on_the_way_there_and_back(fleet, warm_timeout, seed=1):
             history.wait_for_count("hits", 1000)
     if warm_timeout == "10m":
         assert warming["state"] != "ended" and warming["read_through_hits"] > 0 and warming["invalidations"] > 0
+
+
+def test_migration_and_upgrades_lose_no_item(fleet, seed=1):
+    with Memcached(fleet) as memcached, Relay(memcached.endpoint) as proxy:
+        server = fleet.add_server("new", make_tenant("carts", "64MiB", warm_from=memcached.address,
+                                                     warm_timeout="10m", warm_bandwidth="256KiB/s"))
+        fleet.start()
+        workload = {**WORKLOAD, "large_value_bytes": 0, "filler_percent": 0, "no_ttls": True, "no_losses": True}
+        with HistoryRun(proxy.address, seed=seed, **workload) as history:
+            history.wait_for_count("hits", 1000)
+            with proxy.switch_target(server.get_endpoint("carts")):
+                pass
+            for _ in range(2):
+                history.wait_for_count("hits", 300)
+                upgrade_server(server)
+            history.wait_for_count("hits", 1000)
+            assert server.get_tenant_status("carts")["warming"]["read_through_hits"] > 0

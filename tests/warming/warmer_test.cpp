@@ -107,7 +107,7 @@ INSTANTIATE_TEST_SUITE_P(
                     make_binary_request(0x03, 8, "x"), make_binary_request(0x04, 0),
                     make_binary_request(0x05, 20), make_binary_request(0x0E, 0, "x"),
                     make_binary_request(0x1C, 4), make_binary_request(0x1D, 4)),
-    [](const auto& parameter) { return std::to_string(parameter.index); });
+    [](const auto& parameter) { return "Request" + std::to_string(parameter.index); });
 
 TEST_F(WarmerTest, RefusedOversizedSetInvalidatesTheSource) {
   simulation_.tenant.get_cache().set_max_value_bytes(10);

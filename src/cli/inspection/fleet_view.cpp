@@ -60,6 +60,30 @@ std::string describe_slowest_lender(const FleetStatus& fleet) {
   return fmt::format("Lenders:  {}\n", escape_control_characters(description));
 }
 
+// Empty without `warm_from`.
+std::string describe_warming(const FleetStatus& fleet) {
+  std::map<std::string, size_t> shard_counts;  // By state.
+  std::map<std::string, double> totals;
+  for (const auto& [node, server] : fleet.servers) {
+    for (const json& tenant : server.at("tenants")) {
+      const json warming = tenant.value("warming", json());
+      if (!warming.is_object()) continue;
+      ++shard_counts[warming.value("state", "")];
+      for (const char* key : {"copied_items", "read_through_hits", "source_items", "foreign_writes"})
+        totals[key] += warming.value(key, 0.0);
+    }
+  }
+  if (shard_counts.empty()) return "";
+  std::vector<std::string> states;
+  states.reserve(shard_counts.size());
+  for (const auto& [state, shard_count] : shard_counts)
+    states.push_back(fmt::format("{} {}", shard_count, escape_control_characters(state)));
+  return fmt::format("Warming:  {}; {} items copied, {} at the sources, {} foreign writes\n",
+                     fmt::join(states, ", "),
+                     format_count(totals["copied_items"] + totals["read_through_hits"]),
+                     format_count(totals["source_items"]), format_count(totals["foreign_writes"]));
+}
+
 std::string format_summary(const FleetStatus& fleet) {
   std::map<std::string, double> totals;
   std::set<json> tenant_names;
@@ -185,7 +209,7 @@ std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& optio
   }
 
   size_t line_budget = std::max(max_line_count, kFixedLineCount + 4) - kFixedLineCount;
-  const std::string faults = describe_fleet_faults(fleet, line_budget / 4);
+  const std::string faults = describe_warming(fleet) + describe_fleet_faults(fleet, line_budget / 4);
   line_budget -= std::ranges::count(faults, '\n');
   const size_t server_row_count = std::min(server_rows.size(), line_budget / 3);
   const TextRow server_titles = {"SERVER", "ZONE",     "TRADING", "POOL", "IDLE",

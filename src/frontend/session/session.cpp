@@ -134,7 +134,9 @@ SavedSession Session::save_state() const {
           .failed_authentication_count = failed_authentication_count_,
           .upload = has_partial_value() ? std::optional(upload_.save_state()) : std::nullopt,
           .download = download_ ? std::optional(download_->save_state()) : std::nullopt,
-          .idle_time = sequencer_.get_idle_time()};
+          .idle_time = sequencer_.get_idle_time(),
+          .dump = dump_cursor_ ? std::optional(SavedDump{dump_cursor_->next_shard, dump_cursor_->hashes})
+                               : std::nullopt};
 }
 
 bool Session::restore_state(const SavedSession& saved) {
@@ -144,6 +146,8 @@ bool Session::restore_state(const SavedSession& saved) {
   credential_ = saved.credential;
   failed_authentication_count_ = saved.failed_authentication_count;
   if (saved.idle_time) sequencer_.set_idle_time(*saved.idle_time);
+  if (saved.dump)
+    dump_cursor_ = std::make_unique<ListingCursor>(ListingCursor{saved.dump->next_shard, saved.dump->hashes});
   if (saved.download) download_ = ValueDownload::restore_state(*saved.download, cache);
   return (!saved.download || download_) && (!saved.upload || upload_.restore_state(*saved.upload, cache));
 }

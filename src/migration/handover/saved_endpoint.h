@@ -76,9 +76,17 @@ struct SavedDownload {
   bool is_compressed = false;
 };
 
+// See ListingCursor.
+struct SavedDump {
+  void visit_state(auto& visit) { visit(next_shard, hashes); }
+
+  uint32_t next_shard = 0;
+  std::vector<uint64_t> hashes;
+};
+
 struct SavedSession {
   void visit_state(auto& visit) {
-    visit(decoder, credential, failed_authentication_count, upload, download, idle_time);
+    visit(decoder, credential, failed_authentication_count, upload, download, idle_time, dump);
   }
 
   SavedDecoder decoder;
@@ -87,6 +95,7 @@ struct SavedSession {
   std::optional<SavedUpload> upload;
   std::optional<SavedDownload> download;
   std::optional<TimePoint> idle_time;  // Of its last request, if no part of another has arrived.
+  std::optional<SavedDump> dump;
 };
 
 struct SavedConnection {

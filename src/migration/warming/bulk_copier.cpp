@@ -23,7 +23,8 @@ void BulkCopier::on_tick() {
   const auto tick_bytes =
       static_cast<int64_t>(settings_.bytes_per_second / (std::chrono::seconds(1) / kWarmingTickInterval));
   credit_bytes_ = std::min(credit_bytes_ + tick_bytes, tick_bytes);
-  if (retry_tick_count_ > 0 && --retry_tick_count_ > 0) return;
+  if (retry_tick_count_ > 0) --retry_tick_count_;
+  if (retry_tick_count_ > 0) return;
   if (pass_ == nullptr) {
     pass_ = std::make_shared<Pass>(Pass{.link = host_.open_link()});
     pass_->link->write_bytes(kSourceDumpRequest);
@@ -65,11 +66,11 @@ void BulkCopier::continue_pass() {
   pass.is_waiting = true;
   host_.select_absent_keys(std::move(keys),
                            [this, lifetime = std::weak_ptr(pass_),
-                            sizes = std::move(item_sizes)](std::vector<std::string> absent_keys) {
+                            sizes = std::move(item_sizes)](const std::vector<std::string>& absent_keys) {
                              if (lifetime.expired()) return;
                              for (const std::string& key : absent_keys)
                                credit_bytes_ -= kBytesPerKey + static_cast<int64_t>(sizes.at(key));
-                             fetch_keys(std::move(absent_keys));
+                             fetch_keys(absent_keys);
                            });
 }
 
@@ -82,7 +83,7 @@ void BulkCopier::read_dump() {
   });
 }
 
-void BulkCopier::fetch_keys(std::vector<std::string> keys) {
+void BulkCopier::fetch_keys(const std::vector<std::string>& keys) {
   if (keys.empty()) return continue_pass();
   // An item that a client has written since the cutover has no other copy.
   if (host_.is_cache_full()) {
@@ -90,7 +91,7 @@ void BulkCopier::fetch_keys(std::vector<std::string> keys) {
     return cancel_pass();
   }
   auto ticket = std::make_shared<WarmingTicket>();
-  for (std::string& key : keys) ticket->keys[std::move(key)].needs_copy = true;
+  for (const std::string& key : keys) ticket->keys[key].needs_copy = true;
   ticket->on_done = [this, lifetime = std::weak_ptr(pass_)] {
     if (!lifetime.expired()) continue_pass();
   };

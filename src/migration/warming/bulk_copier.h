@@ -42,7 +42,7 @@ class BulkCopier {
   // Each of the first three leads to the next through a callback, and the last to the first.
   void continue_pass();
   void read_dump();
-  void fetch_keys(std::vector<std::string> keys);
+  void fetch_keys(const std::vector<std::string>& keys);
   void finish_pass();
   void fail_pass(std::string error);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <utility>
 
@@ -19,7 +20,11 @@ using Type = SourceReply::Type;
 constexpr size_t kMaxReplyLineBytes = 2048;
 constexpr size_t kMaxQuotedBytes = 100;
 
+// The admin interface shows the text, so it quotes no line that may have a key or a value.
 SourceReply make_error_reply(std::string_view line) {
+  const auto is_prefix = [&](std::string_view prefix) { return line.starts_with(prefix); };
+  if (std::ranges::none_of(std::array{"ERROR", "CLIENT_ERROR ", "SERVER_ERROR ", "BUSY "}, is_prefix))
+    return {.text = "the source has sent a malformed reply"};
   return {.text = fmt::format("the source replied {:?}", line.substr(0, kMaxQuotedBytes))};
 }
 

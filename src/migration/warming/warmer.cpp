@@ -75,7 +75,9 @@ void Warmer::submit_ticket(std::shared_ptr<WarmingTicket> ticket) {
 }
 
 void Warmer::on_tick() {
-  if (phase_ == Phase::kEnding && retry_tick_count_ > 0 && --retry_tick_count_ == 0) save_end();
+  if (phase_ == Phase::kEnding && retry_tick_count_ > 0) {
+    if (--retry_tick_count_ == 0) save_end();
+  }
   if (phase_ >= Phase::kEnding || is_updating_cache_) return;
   const uint32_t timeout_tick_count = count_ticks(settings_.timeout);
   if (!sent_requests_.empty() && ++silent_tick_count_ > timeout_tick_count)

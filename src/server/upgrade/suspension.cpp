@@ -41,7 +41,7 @@ Result<> Suspension::hold_connections() {
       tenants.visit_endpoints([](TenantEndpoint& endpoint) { endpoint.close_idle_tls_connections(); });
       if (status.busy_tls_count == 0 || hold_time >= kMaxTlsHoldTime) return {};
     } else if (hold_time >= kMaxHoldTime) {
-      return make_error("{} client connections have delayed writes or an unfinished dump", status.busy_count);
+      return make_error("{} client connections have delayed writes", status.busy_count);
     }
   }
 }

@@ -20,7 +20,7 @@ Status ItemLister::list_items(ListingCursor& cursor, Visitor visit) {
   Index& index = store_.get_index();
   const uint32_t shard_count = index.get_geometry().shard_count;
   if (cursor.hashes.empty()) {
-    if (cursor.next_shard == shard_count) return Status::kNotFound;
+    if (cursor.next_shard >= shard_count) return Status::kNotFound;
     const uint32_t end_shard = std::min(shard_count, cursor.next_shard + kMaxStepShardCount);
     while (cursor.next_shard < end_shard && cursor.hashes.size() < kMaxRoundHashCount)
       index.append_hashes(cursor.next_shard++, cursor.hashes);
