@@ -50,6 +50,12 @@ TEST_F(MarketPolicyTest, SaleBorrowsIdleMemoryBeforeItEvicts) {
   for (const TestTenant* donor : donors_) EXPECT_EQ(donor->get_miss_ratio(), 0);
 }
 
+TEST_F(MarketPolicyTest, ANewServerOffersItsIdlePagesAfterItsFirstReport) {
+  fleet_.add_empty_tenant(1);
+  fleet_.run_for(200ms);
+  EXPECT_GT(fleet_.get_status(1).supply.idle_pages, 0);
+}
+
 TEST_F(MarketPolicyTest, LoopHitsFromItsSecondPass) {
   start_donors(6);
   shop_.set_traffic(kSaleGetsPerSecond, make_loop_keys(160));

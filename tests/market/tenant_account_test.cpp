@@ -43,6 +43,36 @@ TEST(TenantAccountTest, BuysPagesForTheGarbageOfOverwritesAndPromotions) {
   }
 }
 
+TEST(TenantAccountTest, OneBatchOfSetsLeavesMostIdlePagesOnSaleAndASurgeNone) {
+  constexpr uint32_t kItemBytes = 4 * kKiB;
+  constexpr uint64_t kItemsPerReport = 2 * kMiB / kItemBytes;
+  constexpr Duration kIdleAge = std::chrono::hours(1);
+  CurveEstimator estimator(80 * kMiB);
+  const TenantState state{.settings = {.size_pages = 80, .idle_age = kIdleAge}, .local_pages = 80};
+  TenantAccount account;
+  for (uint32_t index = 0; index <= 4; ++index) {
+    const uint64_t item_count = index * kItemsPerReport;
+    for (uint64_t key = item_count - std::min(item_count, kItemsPerReport); key < item_count; ++key) {
+      const KeyEvent event{
+          .hash = hash_integer(key, 1), .item_bytes = kItemBytes, .kind = KeyEvent::Kind::kStore};
+      if (estimator.is_sampled(event.hash)) estimator.record_events({&event, 1}, 0);
+    }
+    CacheCounters counters;
+    counters[Counter::kStoredBytes] = item_count * kItemBytes;
+    const CacheUsage usage{.local_pages = 80,
+                           .free_local_pages = 80 - (2 * index),
+                           .item_count = item_count,
+                           .live_bytes = item_count * kItemBytes};
+    const TimePoint now(std::chrono::milliseconds(5) * index);
+    account.apply_report(make_tenant_report(estimator, counters, usage, 2000, kIdleAge, now), now);
+    account.apply_state(state, kMiB, {}, now);
+    if (index == 1) {
+      EXPECT_GT(account.get_idle_local_pages(), 40);
+    }
+  }
+  EXPECT_EQ(account.get_idle_local_pages(), 0);
+}
+
 TEST(TenantAccountTest, OnlyAnOwnerOfProtectedItemsBelowItsSizeAwaitsPages) {
   constexpr uint32_t kItemBytes = 4 * kKiB;
   constexpr uint32_t kLivePages = 60;

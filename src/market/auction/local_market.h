@@ -31,7 +31,9 @@ class LocalMarket {
   explicit LocalMarket(const MarketOptions& options) : options_(options) {}
 
   void apply_report(TenantId tenant, const TenantReport& report, TimePoint now) {
-    accounts_[tenant].apply_report(report, now);
+    TenantAccount& account = accounts_[tenant];
+    if (!account.has_report()) supply_end_time_ = {};  // Its pages go on sale, in time for the first gossip.
+    account.apply_report(report, now);
   }
   // Brings the accounts up to date with the mechanism. References to those of current tenants stay valid.
   void update_accounts(const MarketView& view);

@@ -18,6 +18,9 @@ constexpr Duration kSurplusTime = 2 * kLeadTime;
 // A writer's wait after which requested pages no longer count as space. Idle pages arrive sooner, and the
 // cache defers eviction for long enough that a recall without notice still arrives.
 constexpr Duration kMaxRequestWait = std::chrono::milliseconds(50);
+// A half-empty tenant's lead is at most this multiple of its recent growth. One batch of sets has any rate,
+// and would otherwise withdraw all of its idle pages from sale for a second.
+constexpr double kMaxLeadPerGrowth = 8;
 
 uint32_t round_up_pages(double pages) {
   return static_cast<uint32_t>(std::clamp(std::ceil(pages), 0.0, 1e9));
@@ -266,6 +269,13 @@ uint32_t TenantAccount::compute_lead_pages(double lead_bytes) const {
   const double ahead_pages = std::max(state_.settings.size_pages * kBatchSizeShare, recall_pages);
   return 1 + static_cast<uint32_t>(
                  std::lround(item_pages + std::clamp(ahead_pages, pages, pages * kMaxLeadTimes)));
+}
+
+uint32_t TenantAccount::get_lead_pages() const {
+  const bool is_half_empty = 2 * report_.usage.free_local_pages > state_.local_pages;
+  return compute_lead_pages(is_half_empty
+                                ? std::min(fill_.get_lead_bytes(), kMaxLeadPerGrowth * recent_growth_bytes_)
+                                : fill_.get_lead_bytes());
 }
 
 uint32_t TenantAccount::get_round_trip_pages() const {

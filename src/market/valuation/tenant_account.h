@@ -77,6 +77,7 @@ class TenantAccount {
   uint32_t get_replica_floor() const;
   const std::map<Incarnation, uint32_t>& get_missing_replicas() const { return report_.missing_replicas; }
   uint32_t get_orphan_pages() const { return report_.orphan_pages; }
+  bool has_report() const { return report_.curve != nullptr; }
 
   void visit_state(auto& visit) {
     bool is_curve_evaluated = evaluated_curve_ == report_.curve;
@@ -96,7 +97,7 @@ class TenantAccount {
   uint32_t get_entitled_pages() const;
   uint32_t get_used_pages() const;
   uint32_t get_tier_overhead_pages() const;
-  uint32_t get_lead_pages() const { return compute_lead_pages(fill_.get_lead_bytes()); }
+  uint32_t get_lead_pages() const;
   uint32_t compute_lead_pages(double lead_bytes) const;
   uint32_t get_round_trip_pages() const;
   uint32_t count_idle_borrowed_pages() const;
