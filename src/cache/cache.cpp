@@ -127,6 +127,8 @@ uint32_t Cache::get_max_record_bytes() const { return store_->get_geometry().max
 
 void Cache::set_compression_enabled(bool is_enabled) { store_->get_compressor().set_enabled(is_enabled); }
 
+void Cache::set_floor_page_count(uint32_t page_count) { space_->set_floor_page_count(page_count); }
+
 void Cache::set_max_training_bytes(uint64_t byte_count) {
   store_->get_compressor().set_max_training_bytes(byte_count);
 }

@@ -103,6 +103,8 @@ class Cache {
   uint32_t get_max_record_bytes() const;
   // Applies to the values that are written from now on. It starts disabled.
   void set_compression_enabled(bool is_enabled);
+  // While the items fit `page_count` pages, compaction goes before any step that leaves one only at a lender.
+  void set_floor_page_count(uint32_t page_count);
   // Bounds the memory that the training of a dictionary takes while it runs.
   void set_max_training_bytes(uint64_t byte_count);
   // What the metadata of borrowed memory may take besides CacheOptions::metadata_budget. It starts as 0.

@@ -62,13 +62,15 @@ TEST(CompressionTest, ATenantWithFreePagesKeepsItsValuesPlain) {
   EXPECT_EQ(usage.compression_saved_bytes + usage.dictionary_bytes, 0);
 }
 
-// Maintenance runs only while the writer is blocked.
+// Maintenance runs only while the writer is blocked. Its gets make it no loader.
 TEST(CompressionTest, AFastWriterWaitsForNoCompressionAndItsRowsAreCompressedLater) {
   CacheHarness harness(kOptions);
   TestClient client(harness);
-  for (uint64_t index = 0; index < 20'000; ++index)
+  for (uint64_t index = 0; index < 20'000; ++index) {
+    client.get("absent");
     client.execute_operation(
         {.opcode = Opcode::kSet, .key = make_row_key(index), .value = make_row(1, index)});
+  }
   const CacheUsage full_usage = harness.get_usage();
   EXPECT_GT(full_usage.live_bytes / full_usage.item_count, make_row(1, 0).size() * 9 / 10);
   const CacheUsage idle_usage = get_inspected_usage(harness);

@@ -137,7 +137,7 @@ TEST(JobPlannerTest, AWriterThatMayNotWaitAlwaysGetsAJobThatFreesALocalSlot) {
     snapshot.findings = {.local_garbage_share = draw_share(),
                          .remote_garbage_shares = {draw_share()},
                          .has_expired_items = random() % 2 == 0,
-                         .can_compress = random() % 2 == 0};
+                         .compression = {.has_work = random() % 2 == 0}};
     const JobKind kind = plan_next_job(snapshot, refused_kinds).kind;
     ASSERT_TRUE(kind == JobKind::kDropCleanCopy || kind == JobKind::kCompactLocal ||
                 kind == JobKind::kEvictLocal)

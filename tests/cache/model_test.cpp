@@ -23,9 +23,8 @@ constexpr uint32_t kLocalPages = 24;
 // Checks each reply, in the order of execution, against the latest acknowledged value.
 class Model {
  public:
-  explicit Model(bool has_other_workers = false) : has_other_workers_(has_other_workers) {}
-
-  void check_result(const Operation& operation, const Reply& reply, UnixSeconds now) {
+  // `has_failed_store` means that Counter::kOutOfMemoryStores has risen during the operation.
+  void check_result(const Operation& operation, const Reply& reply, UnixSeconds now, bool has_failed_store) {
     const std::string key(operation.key);
     SCOPED_TRACE(fmt::format("opcode {} on {}", static_cast<int>(operation.opcode), key));
     const auto found = items_.find(key);
@@ -41,9 +40,9 @@ class Model {
         (operation.opcode == Opcode::kAdd ? reply.status == Status::kNotStored
                                           : reply.status == Status::kOk && needs_current_item(operation) &&
                                                 operation.opcode != Opcode::kDelete);
-    // An add is also refused if other workers keep evicting the first chunks of its value.
+    // An add is also refused if other connections keep evicting the first chunks of its value.
     const bool may_be_refused =
-        has_other_workers_ && operation.opcode == Opcode::kAdd && operation.value.size() > 4 * kKiB;
+        has_failed_store && operation.opcode == Opcode::kAdd && operation.value.size() > 4 * kKiB;
     if (was_seen && !may_be_refused) {
       ASSERT_TRUE(is_present);
     }
@@ -89,7 +88,6 @@ class Model {
   }
 
   std::map<std::string, Reply> items_;
-  const bool has_other_workers_;
   uint64_t hit_count_ = 0;
   uint64_t truncated_hit_count_ = 0;
 };
@@ -111,9 +109,11 @@ class RandomClient {
   void run_step(std::string_view key_prefix, uint32_t key_count) {
     if (checked_count_ == operations_.size()) make_batch(key_prefix, key_count);
     const UnixSeconds now = harness_.get_unix_time();
+    const uint64_t failure_count = harness_.get_counter(Counter::kOutOfMemoryStores);
     client_.resume_batch();
     for (; checked_count_ < client_.get_replies().size(); ++checked_count_) {
-      model_.check_result(operations_[checked_count_], client_.get_replies()[checked_count_], now);
+      model_.check_result(operations_[checked_count_], client_.get_replies()[checked_count_], now,
+                          harness_.get_counter(Counter::kOutOfMemoryStores) > failure_count);
     }
   }
 
@@ -284,7 +284,7 @@ uint64_t run_workers(CacheHarness& harness, uint32_t worker_count, uint64_t seed
   };
   const std::array maintenance_threads{std::jthread(run_maintenance), std::jthread(run_maintenance)};
   run_in_parallel(worker_count, worker_count, [&](uint32_t worker) {
-    Model model(/*has_other_workers=*/true);
+    Model model;
     RandomClient client(harness, model, worker, (seed * worker_count) + worker);
     for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
       // A wait for space lasts as long as another thread is descheduled, so it does not use up steps.

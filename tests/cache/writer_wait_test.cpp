@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <random>
+#include <ranges>
 
 #include "tests/cache/numbered_items.h"
 
@@ -42,7 +43,7 @@ class Connection {
   bool try_execute_request() {
     if (requests_.empty() || is_parked_) return false;
     const std::string key = make_key(requests_.front().index);
-    const std::string value = make_value(requests_.front().index, value_bytes);
+    const std::string value = make_item_value(requests_.front().index);
     Operation operation{.opcode = requests_.front().opcode, .key = key, .value = value};
     for (Status status = Status::kNeedsRemoteRead; status == Status::kNeedsRemoteRead;
          reader_.deliver_reads()) {
@@ -65,10 +66,16 @@ class Connection {
   bool has_request() const { return !requests_.empty(); }
   uint32_t count_lost_items() {
     TestClient client(harness_);
-    return item_count_ - count_hits(client, first_index_, item_count_, value_bytes);
+    return std::ranges::count_if(
+        std::views::iota(first_index_, first_index_ + item_count_), [&](uint32_t index) {
+          const std::optional<std::string> value = client.get(make_key(index));
+          EXPECT_TRUE(!value || value == make_item_value(index)) << "index " << index;
+          return !value;
+        });
   }
 
   size_t value_bytes = kValueBytes;
+  bool is_compressible = false;  // To about a third.
   Duration max_latency{};
   Duration blocked_time{};
 
@@ -78,6 +85,12 @@ class Connection {
     uint32_t index = 0;
     TimePoint start_time;
   };
+
+  std::string make_item_value(uint32_t index) const {
+    std::string value = make_value(index, is_compressible ? value_bytes / 4 : value_bytes);
+    value.resize(value_bytes, 'x');
+    return value;
+  }
 
   CacheHarness& harness_;
   FakeReader reader_;
@@ -429,6 +442,122 @@ TEST(CleanerBudgetTest, ABusyCleanerDemotesInsteadOfCompacting) {
   overwrite_with_busy_cleaner(harness, 20'000);
   EXPECT_LT(get_copy_ratio(harness), 1);
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+TEST(CleanerBudgetTest, FillsWaitForABusyCleanerInsteadOfEvictingBesideFreeLeasedSlots) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  Connection connection(harness, 0);
+  for (int count = 0; count < 15'000; ++count) connection.queue_fill();
+  run_with_busy_cleaner(harness, connection);
+  EXPECT_GT(connection.max_latency, seconds(1));  // Far beyond the allowance for the link.
+  EXPECT_EQ(connection.count_lost_items(), 0);
+}
+
+TEST(CleanerBudgetTest, OverwrittenItemsThatFitTheFloorSurviveTheLossOfAllLenders) {
+  for (const uint32_t floor_page_count : {0, 32}) {
+    CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 64});
+    harness.get_cache().set_floor_page_count(floor_page_count);
+    overwrite_with_busy_cleaner(harness, 1800);
+    for (const Incarnation lender : {1, 2}) harness.recall_pages(lender, 32);
+    TestClient client(harness);
+    EXPECT_EQ(count_hits(client, 0, 1800, kValueBytes) == 1800, floor_page_count > 0);
+  }
+}
+
+// With segments of 4 KiB, one search stands for more cleanings than it keeps candidates.
+TEST(CleanerBudgetTest, AnIdleCleanerCompactsEverySegmentThatIsHalfGarbage) {
+  CacheHarness harness({.page_bytes = 4 * kKiB, .local_pages = 2048});
+  TestClient client(harness);
+  store_range(client, 0, 40'000, 100);
+  for (uint32_t index = 0; index < 40'000; ++index) {
+    if (index % 4 != 0) client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+  }
+  harness.advance_time(seconds(1));
+  harness.finish_maintenance();
+  const CacheUsage usage = harness.get_usage();
+  EXPECT_LT(usage.local_pages - usage.free_local_pages - usage.index_pages,
+            usage.live_bytes / (4 * kKiB) * 9 / 8);
+}
+
+// The light writes follow heavy ones, whose garbage they take over without an eviction.
+TEST(CleanerBudgetTest, NewKeysThatReplaceGarbageKeepTheBudgetOfAnEvictingTenant) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 128});
+  overwrite_with_busy_cleaner(harness, 60'000);
+  overwrite_with_busy_cleaner(harness, 60'000);
+  TestClient client(harness);
+  for (uint32_t count = 0; count < 300; ++count) {
+    store_range(client, 1'000'000 + count, 1, kValueBytes);
+    harness.advance_time(milliseconds(10));
+  }
+  const uint64_t relocated_bytes = harness.get_counter(Counter::kRelocatedBytes);
+  Connection connection(harness, 0);
+  std::mt19937 random(2);
+  for (int count = 0; count < 2000; ++count) connection.queue_set(draw_skewed_index(random, 60'000));
+  run_with_busy_cleaner(harness, connection);
+  EXPECT_LT(harness.get_counter(Counter::kRelocatedBytes) - relocated_bytes, 2 * 2000 * kValueBytes);
+}
+
+// Maintenance stops for 10 ms of every 100, as on a shared CPU.
+TEST(CleanerBudgetTest, TheReserveOfAFullBorrowerOutlastsAPauseOfMaintenance) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 64});
+  Connection connection(harness, 0);
+  for (int tick = 0; tick < 4000; ++tick) {
+    if (tick == 2000) connection.max_latency = {};
+    for (int count = 0; count < 5; ++count) connection.queue_fill();
+    while (connection.try_execute_request()) {
+    }
+    if (tick % 100 >= 10) harness.finish_maintenance();
+    harness.advance_time(milliseconds(1));
+  }
+  EXPECT_EQ(connection.max_latency, Duration());
+}
+
+// About 2,000 plain items fit the local pages, and 6,000 compressed ones.
+class CompressionWaitTest : public testing::Test {
+ protected:
+  // Returns the longest wait of one write.
+  Duration run_requests(int count, const std::function<void()>& queue_request) {
+    connection_.is_compressible = true;
+    connection_.max_latency = {};
+    for (; count > 0; --count) {
+      queue_request();
+      run_with_busy_cleaner(harness_, connection_);
+    }
+    return connection_.max_latency;
+  }
+  Duration run_load(int count) {
+    return run_requests(count, [&] { connection_.queue_set(connection_.take_new_index()); });
+  }
+
+  CacheHarness harness_{{.page_bytes = 64 * kKiB, .local_pages = 32, .compresses_values = true}};
+  Connection connection_{harness_, 0};
+};
+
+TEST_F(CompressionWaitTest, ALoaderLosesNothingThatFitsOnlyCompressed) {
+  EXPECT_LT(run_load(5000), milliseconds(100));
+  EXPECT_EQ(connection_.count_lost_items(), 0);
+}
+
+TEST_F(CompressionWaitTest, ALoaderLosesNothingThatFitsBothTiersOnlyCompressed) {
+  harness_.lease_pages(1, 32);
+  EXPECT_LT(run_load(10'000), milliseconds(100));
+  EXPECT_EQ(connection_.count_lost_items(), 0);
+}
+
+TEST_F(CompressionWaitTest, ALoaderOfATenantThatEvictsInAnyCaseDoesNotWait) {
+  run_load(12'000);
+  run_load(4000);
+  EXPECT_LT(harness_.get_usage().item_count, 2500);
+}
+
+TEST_F(CompressionWaitTest, FillsAndOtherWritesEvictInsteadOfWaiting) {
+  for (const bool is_fill : {true, false}) {
+    TestClient(harness_).flush_items();
+    const uint64_t evicted_count = harness_.get_counter(Counter::kEvictedItems);
+    EXPECT_LE(run_requests(4000, [&] { is_fill ? connection_.queue_fill() : connection_.queue_cart(); }),
+              milliseconds(50));  // For compaction.
+    EXPECT_GT(harness_.get_counter(Counter::kEvictedItems), evicted_count);
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cache/maintainer/compression_maintainer.h"
 
+#include <cmath>
 #include <utility>
 
 #include "base/prefetch.h"
@@ -11,6 +12,9 @@ constexpr size_t kAttemptedBytesPerStep = 32 * kKiB;
 constexpr uint32_t kRecordsPerStep = 2048;
 // A record's header gives the next one's address, so the scan cannot overlap its own cache misses.
 constexpr uint32_t kScanPrefetchDistance = 2 * kKiB;
+// The saved share is an average over this many bytes of values.
+constexpr double kSavedShareBytes = kMiB;
+constexpr double kMinEffectiveSavedShare = 1.0 / 8;
 
 }  // namespace
 
@@ -18,7 +22,7 @@ void CompressionMaintainer::add_segment(const Segment& segment) {
   if (segment.kind != SegmentKind::kOverflow) open_segments_.push_back(make_handle(segment));
 }
 
-bool CompressionMaintainer::plan_work(const MaintenanceConditions& conditions) {
+CompressionStatus CompressionMaintainer::plan_work(const MaintenanceConditions& conditions) {
   const ValueCompressor& compressor = store_.get_compressor();
   const std::scoped_lock lock(mutex_);
   queue_complete_segments();
@@ -38,7 +42,20 @@ bool CompressionMaintainer::plan_work(const MaintenanceConditions& conditions) {
       store_.count_metadata_slots();
   is_needed_ = compressor.is_enabled() &&
                used_count >= kMaxPlainOccupancy * std::min(conditions.local_count, conditions.capacity_count);
-  return is_needed_ && !(new_cursors_.empty() && other_cursors_.empty());
+  const bool has_plain_values = had_plain_values_ || !new_cursors_.empty() ||
+                                std::ranges::any_of(started_cursors_, &Cursor::has_new_values);
+  const bool has_cursor = !new_cursors_.empty() || !other_cursors_.empty() ||
+                          !std::ranges::all_of(started_cursors_, &Cursor::is_running);
+  return {.has_work = is_needed_ && has_cursor,
+          .frees_slots = has_plain_values && saved_share_ >= kMinEffectiveSavedShare};
+}
+
+std::vector<SegmentId> CompressionMaintainer::list_started_segments() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<SegmentId> ids;
+  ids.reserve(started_cursors_.size());
+  for (const Cursor& cursor : started_cursors_) ids.push_back(cursor.segment.id);
+  return ids;
 }
 
 void CompressionMaintainer::queue_complete_segments() {
@@ -69,12 +86,17 @@ void CompressionMaintainer::queue_all_segments() {
 MaintenanceStatus CompressionMaintainer::run_step(const MaintenanceConditions& conditions,
                                                   ThreadState& state) {
   std::unique_lock lock(mutex_);
-  std::deque<Cursor>& queue = get_queue(!new_cursors_.empty());
-  if (!is_needed_ || queue.empty()) return MaintenanceStatus::kIdle;
-  // The oldest values are the least likely to be overwritten or read, unless they are about to be evicted.
-  const bool takes_newest = conditions.is_evicting;
-  Cursor cursor = takes_newest ? queue.back() : queue.front();
-  takes_newest ? queue.pop_back() : queue.pop_front();
+  if (!is_needed_) return MaintenanceStatus::kIdle;
+  auto started = std::ranges::find(started_cursors_, false, &Cursor::is_running);
+  if (started == started_cursors_.end()) {
+    std::deque<Cursor>& queue = get_queue(!new_cursors_.empty());
+    if (queue.empty()) return MaintenanceStatus::kWorking;  // Another thread has taken the last one.
+    // The oldest values are the least likely to be overwritten or read, unless they are about to be evicted.
+    started = started_cursors_.insert(started, conditions.is_evicting ? queue.back() : queue.front());
+    conditions.is_evicting ? queue.pop_back() : queue.pop_front();
+  }
+  Cursor cursor = *started;
+  started->is_running = true;
   ItemCompressor::Backoffs backoffs = backoffs_;
   const DictionaryId dictionary_id = dictionary_id_;
   lock.unlock();
@@ -85,9 +107,24 @@ MaintenanceStatus CompressionMaintainer::run_step(const MaintenanceConditions& c
 
   lock.lock();
   if (dictionary_id == dictionary_id_) backoffs_ = backoffs;
-  if (progress != Progress::kFinished) queue.insert(takes_newest ? queue.end() : queue.begin(), cursor);
+  record_savings(compressor.get_totals());
+  *started = cursor;
+  if (progress == Progress::kFinished) started_cursors_.erase(started);
   // The cleaner restores the free slots.
   return progress == Progress::kOutOfSlots ? MaintenanceStatus::kIdle : MaintenanceStatus::kWorking;
+}
+
+void CompressionMaintainer::record_savings(const WriteTotalsBySize& totals) {
+  double plain_bytes = 0;
+  double stored_bytes = 0;
+  for (const WriteTotals& total : totals) {
+    plain_bytes += static_cast<double>(total.plain_bytes);
+    stored_bytes += static_cast<double>(total.stored_bytes);
+  }
+  had_plain_values_ = plain_bytes > 0;
+  if (had_plain_values_)
+    saved_share_ =
+        std::lerp(1 - (stored_bytes / plain_bytes), saved_share_, std::exp(-plain_bytes / kSavedShareBytes));
 }
 
 CompressionMaintainer::Progress CompressionMaintainer::compress_records(Cursor& cursor,

@@ -8,6 +8,12 @@
 
 namespace memtide {
 
+struct CompressionStatus {
+  bool has_work = false;
+  bool frees_slots =
+      false;  // It starts with plain values, and the recent ones have shrunk by an eighth or more.
+};
+
 struct MaintenanceConditions {
   TimePoint now;
   UnixSeconds unix_now = 0;

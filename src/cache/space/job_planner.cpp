@@ -42,6 +42,7 @@ class Planner {
   // Writers get their slots from garbage and clean copies, so with no transfer.
   JobPlan plan_free_slot() const {
     if (!lacks_free_slots()) return {};
+    if (stays_local()) return plan_if(true, JobKind::kCompactLocal);
     const bool has_time = !snapshot_.is_writer_waiting && snapshot_.release_count == 0;
     if (has_time && findings_.local_garbage_share >= kIdleGarbageShare && can_start(JobKind::kCompactLocal))
       return {JobKind::kCompactLocal};
@@ -143,8 +144,8 @@ class Planner {
     const bool is_urgent =
         has_idle_link() && (snapshot_.is_writer_waiting || 4 * balance < snapshot_.optional_count);
     const double pressure = is_urgent ? 1 : snapshot_.budget.cpu_pressure;
-    if (has_local_garbage(has_leased_slots ? pressure * CleaningBudget::kMaxLocalYield
-                                           : snapshot_.budget.get_local_yield()))
+    if (stays_local() || has_local_garbage(has_leased_slots ? pressure * CleaningBudget::kMaxLocalYield
+                                                            : snapshot_.budget.get_local_yield()))
       return plan_if(true, JobKind::kCompactLocal);
     if (should_compress()) return {JobKind::kCompress};
     JobPlan plan =
@@ -160,7 +161,7 @@ class Planner {
     const JobPlan compaction = choose_remote_compaction(
         std::max(kIdleGarbageShare, snapshot_.budget.remote_pressure * CleaningBudget::kMaxRemoteYield));
     if (compaction.kind != JobKind::kNone && can_start(compaction.kind)) return compaction;
-    return plan_if(findings_.can_compress, JobKind::kCompress);
+    return plan_if(findings_.compression.has_work, JobKind::kCompress);
   }
 
   // No live item goes while slots are about to be freed in another way.
@@ -174,7 +175,7 @@ class Planner {
       return {};
     }
     if (can_await_compression()) {
-      if (findings_.can_compress && can_start(JobKind::kCompress))
+      if (findings_.compression.has_work && can_start(JobKind::kCompress))
         return {.kind = JobKind::kCompress, .is_required = true};
       if (findings_.is_training && snapshot_.release_count > 0 && !is_urgent) return {};
     }
@@ -283,17 +284,19 @@ class Planner {
   }
   // Instead of an eviction or a demotion, while the writers have slots.
   bool should_compress() const {
-    return findings_.can_compress && can_start(JobKind::kCompress) && !snapshot_.wait.bypasses_network &&
-           snapshot_.log.client_slot_count + snapshot_.clean_count > snapshot_.optional_count / 4;
+    return findings_.compression.has_work && can_start(JobKind::kCompress) &&
+           !snapshot_.wait.bypasses_network &&
+           snapshot_.log.client_slot_count + snapshot_.clean_count > snapshot_.get_min_writer_count();
   }
   // Plain values may fit once they are compressed, unless new keys force evictions anyway. A writer waits for
   // that only if a release has taken its slots.
   bool can_await_compression() const {
     const bool has_time =
         snapshot_.release_count > 0 ? snapshot_.wait.slot_wait < kMaxCopyWait : !snapshot_.is_writer_waiting;
-    return has_time && !snapshot_.wait.has_waiting_owner &&
-           snapshot_.budget.eviction_share < CleaningBudget::kMinOverflowShare;
+    return has_time && !snapshot_.wait.has_waiting_owner && !snapshot_.budget.is_overflowing();
   }
+  // Writers then wait for compaction as in a tenant without lenders, so that no lender's crash loses an item.
+  bool stays_local() const { return snapshot_.fits_floor && has_local_garbage(0); }
   bool has_local_garbage(double min_share) const {
     return findings_.local_garbage_share >= std::max(kMinLocalGarbageShare, min_share);
   }

@@ -42,7 +42,7 @@ MaintenanceStatus PageReleaser::run_step(const SpaceSnapshot& snapshot) {
   if (!is_active_) return MaintenanceStatus::kIdle;
   const bool is_writers_turn = snapshot.log.has_failed_allocation && snapshot.log.client_credit > 0;
   // Compression fills segments before its garbage frees any.
-  const bool awaits_compression = (snapshot.findings.can_compress || snapshot.findings.is_training) &&
+  const bool awaits_compression = (snapshot.findings.compression.has_work || snapshot.findings.is_training) &&
                                   awaited_count_ == 0 && snapshot.local_surplus < 0 && !snapshot.is_evicting;
   const uint32_t retained_slot_count = Log::kSpareSlotCount + (is_writers_turn ? 1 : 0) +
                                        (awaits_compression ? snapshot.log.head_limit + 1 : 0);

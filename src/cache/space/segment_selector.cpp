@@ -14,6 +14,8 @@ namespace {
 // A search stands for one cleaning for each this many segments. At most that share of a tier is therefore
 // evicted before new garbage is seen.
 constexpr size_t kMaxSegmentsPerCleaning = 256;
+// Likewise, while the CleaningBudget tolerates garbage in any case.
+constexpr size_t kMaxSegmentsPerBusyCleaning = 64;
 // Small segments lower that count to one for each this many bytes. Otherwise the searches would take several
 // times the CPU of the cleanings.
 constexpr size_t kCleanedBytesPerVisit = 128;
@@ -40,39 +42,32 @@ double SegmentSelector::get_garbage_share(const Segment& segment) const {
   return 1 - (live_bytes / (is_full ? used_bytes : geometry_.segment_bytes));
 }
 
-void SegmentSelector::find_candidates(SpaceSnapshot& snapshot) {
+void SegmentSelector::find_candidates(SpaceSnapshot& snapshot, std::span<const SegmentId> skipped_ids) {
   time_ = snapshot.time;
   Findings& findings = snapshot.findings;
   static constexpr std::array kLocalGroups{Group::kClient, Group::kSurvivor, Group::kOverflow, Group::kClean};
-  const std::vector local_shares = update_garbage(local_garbage_, kLocalGroups, [&](const Segment& segment) {
-    const Group group = SegmentOrder::get_group(segment);
-    if (std::ranges::count(kLocalGroups, group) == 0 || !segment.is_sealed()) return 0.0;
-    // The survivors of a clean segment would be uploaded again.
-    const double share = get_garbage_share(segment);
-    return share >= (group == Group::kClean ? kIdleGarbageShare : kMinLocalGarbageShare) &&
-                   frees_local_slot(segment)
-               ? share
-               : 0;
-  });
+  const std::vector local_shares =
+      update_garbage(local_garbage_, {kLocalGroups, kMinLocalGarbageShare, 1}, snapshot.budget,
+                     [&](const Segment& segment, double share) {
+                       // The survivors of a clean segment would be uploaded again.
+                       return (SegmentOrder::get_group(segment) != Group::kClean || snapshot.fits_floor ||
+                               share >= kIdleGarbageShare) &&
+                              std::ranges::count(skipped_ids, segment.id) == 0 && frees_local_slot(segment);
+                     });
   findings.local_garbage_share = local_shares.empty() ? 0 : local_shares.front();
+  static constexpr std::array kRemoteGroups{Group::kRemote};
   std::vector remote_shares =
-      update_garbage(remote_garbage_, std::array{Group::kRemote}, [&](const Segment& segment) {
-        if (SegmentOrder::get_group(segment) != Group::kRemote) return 0.0;
-        const double share = get_garbage_share(segment);
-        return share >= kMinRemoteGarbageShare &&
-                       (share == 1 ? is_cleanable(segment) : frees_leased_slot(snapshot, segment))
-                   ? share
-                   : 0;
-      });
+      update_garbage(remote_garbage_, {kRemoteGroups, kMinRemoteGarbageShare, Findings::kMaxRemoteCount},
+                     snapshot.budget, [&](const Segment& segment, double share) {
+                       return share == 1 ? is_cleanable(segment) : frees_leased_slot(snapshot, segment);
+                     });
   // A RemoteCompactor would fail on these again, and copy the sources before them without an end.
   for (size_t index = remote_shares.size(); index-- > 1;) {
     if (!remote_garbage_.segments[index]->maintenance.needs_local_slots) continue;
     remote_garbage_.segments.erase(remote_garbage_.segments.begin() + static_cast<ptrdiff_t>(index));
     remote_shares.erase(remote_shares.begin() + static_cast<ptrdiff_t>(index));
   }
-  const auto highest_shares =
-      std::span(remote_shares).first(std::min(remote_shares.size(), Findings::kMaxRemoteCount));
-  findings.remote_garbage_shares.assign(highest_shares.begin(), highest_shares.end());
+  findings.remote_garbage_shares.assign(remote_shares.begin(), remote_shares.end());
   findings.needs_local_slots =
       !remote_shares.empty() && get_remote_garbage().front()->maintenance.needs_local_slots;
   Segment* victim = find_remote_victim(snapshot);
@@ -90,39 +85,53 @@ bool SegmentSelector::discard_outdated_candidates() {
   return false;
 }
 
-std::vector<double> SegmentSelector::update_garbage(
-    GarbageList& list, std::span<const Group> groups,
-    absl::FunctionRef<double(const Segment&)> get_share) const {
+std::vector<double> SegmentSelector::update_garbage(GarbageList& list, const GarbageQuery& query,
+                                                    const CleaningBudget& budget,
+                                                    GarbagePredicate is_eligible) const {
   size_t segment_count = 0;
-  for (const Group group : groups) segment_count += order_.get_count(group);
-  std::vector<std::pair<double, Segment*>> ranks;
-  const auto rank_segments = [&](const auto& segments) {
-    for (Segment* segment : segments) {
-      if (const double share = get_share(*segment); share > 0) ranks.emplace_back(share, segment);
-    }
-  };
+  for (const Group group : query.groups) segment_count += order_.get_count(group);
   const size_t max_cleaning_count =
       segment_count /
-      std::clamp<size_t>(geometry_.segment_bytes / kCleanedBytesPerVisit, 1, kMaxSegmentsPerCleaning);
-  if (list.cleaning_count < max_cleaning_count) rank_segments(list.segments);
-  if (list.cleaning_count >= max_cleaning_count || (ranks.empty() && !list.segments.empty())) {
-    for (const Group group : groups) rank_segments(order_.get_segments(group));
-    list.cleaning_count = 0;
-    list.is_current = true;
-    list.has_eviction = false;
+      std::clamp<size_t>(geometry_.segment_bytes / kCleanedBytesPerVisit, 1,
+                         std::max(budget.get_local_yield(), budget.get_remote_yield()) > kMinYieldShare
+                             ? kMaxSegmentsPerBusyCleaning
+                             : kMaxSegmentsPerCleaning);
+  // Only the segments that are returned are checked, since `is_eligible` takes locks.
+  const auto select_segments = [&](auto&& segments) {
+    std::vector<std::pair<double, Segment*>> ranks;
+    for (Segment* segment : segments) {
+      if (!segment->is_sealed() || std::ranges::count(query.groups, SegmentOrder::get_group(*segment)) == 0)
+        continue;
+      if (const double share = get_garbage_share(*segment); share >= query.min_share)
+        ranks.emplace_back(share, segment);
+    }
+    const auto get_key = [](const auto& rank) { return std::pair(rank.first, -int64_t{rank.second->id}); };
+    const size_t max_count = Findings::kMaxRemoteCount + max_cleaning_count;
+    std::vector<double> shares;
+    list.segments.clear();
+    for (std::span rest(ranks); !rest.empty() && shares.size() < query.max_count;) {
+      const std::span best = rest.first(std::min(rest.size(), max_count));
+      std::ranges::nth_element(rest, rest.begin() + std::ssize(best), std::greater(), get_key);
+      std::ranges::sort(best, std::greater(), get_key);
+      rest = rest.subspan(best.size());
+      for (const auto& [share, segment] : best) {
+        if (shares.size() < query.max_count) {
+          if (!is_eligible(*segment, share)) continue;
+          shares.push_back(share);
+        }
+        list.segments.push_back(segment);
+      }
+    }
+    return shares;
+  };
+  if (list.cleaning_count < max_cleaning_count) {
+    if (list.segments.empty()) return {};
+    if (std::vector shares = select_segments(list.segments); !shares.empty()) return shares;
   }
-  const auto end = ranks.begin() + static_cast<ptrdiff_t>(std::min(
-                                       ranks.size(), Findings::kMaxRemoteCount + max_cleaning_count));
-  std::ranges::partial_sort(ranks, end, std::greater(), [](const auto& rank) {
-    return std::pair(rank.first, -int64_t{rank.second->id});
-  });
-  std::vector<double> shares;
-  list.segments.clear();
-  for (const auto& [share, segment] : std::ranges::subrange(ranks.begin(), end)) {
-    shares.push_back(share);
-    list.segments.push_back(segment);
-  }
-  return shares;
+  list = {.cleaning_count = 0, .is_current = true};
+  return select_segments(query.groups |
+                         std::views::transform([&](Group group) { return order_.get_segments(group); }) |
+                         std::views::join);
 }
 
 // The cleaner packs items that are being read together. A writer does not wait for a long run of such

@@ -21,8 +21,9 @@ class SegmentSelector {
   // The tail that the next record did not fit in is no garbage, since a copy would leave one too.
   double get_garbage_share(const Segment& segment) const;
 
-  // Fills in the garbage and the victims of `snapshot.findings`.
-  void find_candidates(SpaceSnapshot& snapshot);
+  // Fills in the garbage and the victims of `snapshot.findings`. The garbage is not that of the local
+  // `skipped_ids`.
+  void find_candidates(SpaceSnapshot& snapshot, std::span<const SegmentId> skipped_ids);
   // Makes the next such call visit all segments.
   void discard_candidates() { local_garbage_.cleaning_count = remote_garbage_.cleaning_count = kStale; }
   // Call it before each choice of a job, which can take several calls of find_candidates.
@@ -73,9 +74,16 @@ class SegmentSelector {
     bool has_eviction = false;       // One has started while `is_current`.
   };
 
-  // Returns the shares of the segments that stay in `list`. `get_share` is 0 for one that is not eligible.
-  std::vector<double> update_garbage(GarbageList& list, std::span<const Group> groups,
-                                     absl::FunctionRef<double(const Segment&)> get_share) const;
+  struct GarbageQuery {
+    std::span<const Group> groups;
+    double min_share = 0;
+    size_t max_count = 0;
+  };
+  using GarbagePredicate = absl::FunctionRef<bool(const Segment&, double share)>;
+
+  // Returns the highest shares of eligible segments. Those segments are then the first of `list`.
+  std::vector<double> update_garbage(GarbageList& list, const GarbageQuery& query,
+                                     const CleaningBudget& budget, GarbagePredicate is_eligible) const;
   Segment* find_local_victim(const Stall& stall) const;
   bool is_cleanable(const Segment& segment) const;
   bool frees_local_slot(const Segment& segment) const;

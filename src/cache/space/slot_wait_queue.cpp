@@ -18,6 +18,8 @@ constexpr int kWaitShareDivisor = 200;
 constexpr double kSegmentsPerMarginSlot = 4;
 // A wait that is close to its timeout shows slow uploads, so that the market can fetch local pages in time.
 constexpr Duration kSlowUploadWait = kMaxWriterWait * 3 / 4;
+// A loader waits this long for each slot from compression. That leaves it time for the network's.
+constexpr Duration kMaxCompressionWait = kMaxWriterWait * 5 / 8;
 
 // Otherwise writers wait for a CPU or for each other, which is no reason to evict. The items of pages that
 // are being released use all of `max_bandwidth`, however little is written.
@@ -66,9 +68,9 @@ void SlotWaitQueue::end_turn(Duration start) {
 }
 
 uint32_t SlotWaitQueue::count_retained_slots(const Lane& lane) const {
-  const bool is_loader = &lane == &lanes_[static_cast<size_t>(WriterKind::kLoader)];
-  if (!is_loader || !awaits_network_ || has_loader_credit_) return 0;
-  return subtract_saturating(static_cast<uint32_t>(margin_count_), clean_count_);
+  if (!is_loader(lane) || !(awaits_network_ || awaits_compression_) || has_loader_credit_) return 0;
+  return subtract_saturating(
+      static_cast<uint32_t>(awaits_compression_ ? compression_margin_count_ : margin_count_), clean_count_);
 }
 
 bool SlotWaitQueue::is_blocked(const Lane& lane, const LogStatus& log) const {
@@ -78,7 +80,9 @@ bool SlotWaitQueue::is_blocked(const Lane& lane, const LogStatus& log) const {
 bool SlotWaitQueue::has_blocked_writer(const LogStatus& log) const {
   if (!has_parked_writer_) return false;
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(lanes_, [&](const Lane& lane) { return is_blocked(lane, log); });
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return is_blocked(lane, log) && !(awaits_compression_ && is_loader(lane));
+  });
 }
 
 // A writer that finds no space after all waits again.
@@ -111,15 +115,19 @@ WaitDecision SlotWaitQueue::decide_wait(const SpaceSnapshot& snapshot, bool is_f
   advance_clocks(snapshot, is_full);
   const uint64_t segment_count = snapshot.log.client_segment_count -
                                  std::exchange(client_segment_count_, snapshot.log.client_segment_count);
+  update_margin(snapshot, segment_count);
   record_progress(snapshot, segment_count);
   // A full tenant evicts in any case, so its writers wait only for a link with spare bandwidth.
   const bool has_leased_space = !(is_full && is_link_limit(snapshot)) &&
                                 (snapshot.can_demote || snapshot.remote.unavailable_slot_count > 0);
   awaits_network_ = has_leased_space && !has_timed_out_;
-  WaitDecision decision;
+  awaits_compression_ = snapshot.findings.compression.has_work && snapshot.findings.compression.frees_slots &&
+                        !snapshot.budget.is_overflowing() && slot_wait_ < kMaxCompressionWait;
+  WaitDecision decision{.awaits_compression = awaits_compression_};
   for (const WriterKind kind : {WriterKind::kFill, WriterKind::kLoader, WriterKind::kOther}) {
     Lane& lane = get_lane(kind);
     lane.was_blocked = is_blocked(lane, snapshot.log);
+    if (awaits_compression_ && is_loader(lane)) continue;
     if (lane.was_blocked) decision.longest_wait = std::max(decision.longest_wait, get_wait(lane));
     if (std::min(lane.parked_start, lane.woken_start) != kNoWait) decision.slot_wait = slot_wait_;
     decision.bypasses_network |= needs_eviction(kind, snapshot);
@@ -127,7 +135,7 @@ WaitDecision SlotWaitQueue::decide_wait(const SpaceSnapshot& snapshot, bool is_f
   // The other writes alone outrun the link, so a loader gets as many slots as are evicted for them.
   has_loader_credit_ |=
       decision.bypasses_network && segment_count > 0 && get_lane(WriterKind::kLoader).was_blocked;
-  if (awaits_network_ && snapshot.remote.upload_count > 0)
+  if (awaits_network_ && !awaits_compression_ && snapshot.remote.upload_count > 0)
     decision.margin_count = subtract_saturating(static_cast<uint32_t>(margin_count_), clean_count_);
   decision.awaits_lent_pages = awaits_lent_pages_ && snapshot.release_count == 0 &&
                                std::max(page_wait_, decision.longest_wait) < kMaxWriterWait;
@@ -173,22 +181,30 @@ void SlotWaitQueue::advance_clocks(const SpaceSnapshot& snapshot, bool is_full) 
   }
 }
 
-void SlotWaitQueue::record_progress(const SpaceSnapshot& snapshot, uint64_t segment_count) {
-  const RemoteStatus& remote = snapshot.remote;
-  if (segment_count > 0) slot_wait_ = {};
+void SlotWaitQueue::update_margin(const SpaceSnapshot& snapshot, uint64_t segment_count) {
   // The release of a page takes the free slots in any case.
   const int64_t early_count = std::clamp<int64_t>(
       snapshot.local_surplus + snapshot.staged_count + snapshot.upload_count + clean_count_, 0,
       snapshot.optional_count);
-  const auto reserve_count =
-      static_cast<double>(snapshot.release_count > 0 ? 0 : snapshot.writer_reserve_count + early_count);
-  margin_count_ =
-      std::min(std::max(margin_count_ + (static_cast<double>(segment_count) / kSegmentsPerMarginSlot),
-                        snapshot.log.client_slot_count + clean_count_ - 1.0),
-               reserve_count / 2);
-  // A loader's timeout would cost more items than a smaller margin does.
-  if (get_wait(get_lane(WriterKind::kLoader)) >= kMaxWriterWait / 2)
-    margin_count_ = std::clamp(snapshot.log.client_slot_count + clean_count_ - 1.0, 0.0, margin_count_);
+  const double available_count = std::max(0.0, snapshot.log.client_slot_count + clean_count_ - 1.0);
+  const auto update_count = [&](double& count, double added_count, double max_count) {
+    count =
+        std::min(std::max(count + added_count, available_count), snapshot.release_count > 0 ? 0 : max_count);
+    // A loader's timeout would cost more items than a smaller margin does.
+    if (get_wait(get_lane(WriterKind::kLoader)) >= kMaxWriterWait / 2)
+      count = std::min(count, available_count);
+  };
+  const auto added_count = static_cast<double>(segment_count);
+  update_count(margin_count_, added_count / kSegmentsPerMarginSlot,
+               static_cast<double>(snapshot.writer_reserve_count + early_count) / 2);
+  // Compression opens its outputs before its garbage frees a slot.
+  update_count(compression_margin_count_, added_count,
+               snapshot.get_min_writer_count() + snapshot.log.head_limit + 1);
+}
+
+void SlotWaitQueue::record_progress(const SpaceSnapshot& snapshot, uint64_t segment_count) {
+  const RemoteStatus& remote = snapshot.remote;
+  if (segment_count > 0) slot_wait_ = {};
   const bool uses_network = remote.upload_count + remote.read_count + snapshot.remote.unavailable_slot_count +
                                 snapshot.staged_count >
                             0;

@@ -7,7 +7,8 @@
 //    kMaxWriterWait. After that long without a slot or a transfer, none waits until a transfer has succeeded.
 // 3. A fill never waits for a congested link. A new session passes for one, so fills have an allowance
 //    as in rule 5 otherwise, which also counts their waits for the cleaner.
-// 4. A loader gets backpressure. It leaves half of the free slots and clean copies to the other writes.
+// 4. A loader gets backpressure. It leaves half of the free slots and clean copies to the other writes. It
+//    alone also waits for compression, while that frees slots and the tenant does not evict in any case.
 // 5. Those together wait for at most 1/200 of the time, with a burst of kMaxWriterWait.
 //
 // It keeps only the earliest start of a wait for each WriterKind, so an abandoned write needs no call.
@@ -40,7 +41,7 @@ class SlotWaitQueue {
   void end_turn(Duration start);
 
   bool has_parked_writer() const { return has_parked_writer_; }
-  // True if a parked writer may take none of the free slots.
+  // True if a parked writer may take none of the free slots, unless it is a loader that awaits compression.
   bool has_blocked_writer(const LogStatus& log) const;
   // True if leased pages take items too slowly for the writers.
   bool has_slow_uploads(TimePoint now) const { return now < slow_upload_end_time_.load(); }
@@ -70,8 +71,12 @@ class SlotWaitQueue {
   // These require the mutex.
   Lane& get_lane(WriterKind kind) { return lanes_[static_cast<size_t>(kind)]; }
   Duration get_wait(const Lane& lane) const { return get_clock() - std::min(lane.parked_start, get_clock()); }
+  bool is_loader(const Lane& lane) const {
+    return &lane == &lanes_[static_cast<size_t>(WriterKind::kLoader)];
+  }
   uint32_t count_retained_slots(const Lane& lane) const;
   bool is_blocked(const Lane& lane, const LogStatus& log) const;
+  void update_margin(const SpaceSnapshot& snapshot, uint64_t segment_count);
   void record_progress(const SpaceSnapshot& snapshot, uint64_t segment_count);
   void advance_clocks(const SpaceSnapshot& snapshot, bool is_full);
   bool needs_eviction(WriterKind kind, const SpaceSnapshot& snapshot);
@@ -85,16 +90,18 @@ class SlotWaitQueue {
 
   mutable std::mutex mutex_;
   std::array<Lane, 3> lanes_;
-  double margin_count_ = 0;         // The free slots that loaders leave while `awaits_network_`.
-  uint32_t clean_count_ = 0;        // Clean copies count towards that margin.
-  bool awaits_network_ = false;     // Rule 2 allows a wait for the network.
-  bool has_loader_credit_ = false;  // The next loader takes a slot of the margin.
-  bool has_timed_out_ = false;      // Of rule 2.
-  Duration slot_wait_{};            // Since the last client segment.
-  Duration transfer_wait_{};        // Since the last transfer that has succeeded.
-  Duration link_wait_{};            // The recent wait while the link was the limit. It falls at other times.
-  Duration page_wait_{};            // Of rule 1, since page_count_ last rose.
-  bool awaited_page_ = false;       // In the previous step.
+  double margin_count_ = 0;              // The free slots that loaders leave while `awaits_network_`.
+  double compression_margin_count_ = 0;  // Likewise, while `awaits_compression_`.
+  uint32_t clean_count_ = 0;             // Clean copies count towards both.
+  bool awaits_network_ = false;          // Rule 2 allows a wait for the network.
+  bool awaits_compression_ = false;      // Of rule 4.
+  bool has_loader_credit_ = false;       // The next loader takes a slot of the margin.
+  bool has_timed_out_ = false;           // Of rule 2.
+  Duration slot_wait_{};                 // Since the last client segment.
+  Duration transfer_wait_{};             // Since the last transfer that has succeeded.
+  Duration link_wait_{};       // The recent wait while the link was the limit. It falls at other times.
+  Duration page_wait_{};       // Of rule 1, since page_count_ last rose.
+  bool awaited_page_ = false;  // In the previous step.
   TimePoint step_time_;
   TimePoint turn_end_time_;
   uint32_t page_count_ = 0;

@@ -21,6 +21,8 @@ constexpr double kFreeShare = 1.0 / 32;
 // Beyond the larger of these, neither a reserve nor the transfers in progress gain throughput.
 constexpr uint32_t kMaxPipelineSlots = 32;
 constexpr uint32_t kMaxPipelineBytes = 4 * kMiB;
+// An evicting borrower's reserve lasts its writers this long, so that they wait for no delayed transfer.
+constexpr double kReserveSeconds = 0.02;
 
 // A remote compaction gets one output for each this many leased slots, within a share of the transfer
 // buffers.
@@ -35,6 +37,10 @@ constexpr double kPressureSegmentCount = 32;
 // The busy count is an average over this time.
 constexpr double kLoadSeconds = 0.1;
 constexpr double kIdleBusyCount = 1.0 / 16;
+// The live slots vary by this many without growth, since a job copies records before it frees them.
+constexpr uint32_t kMinGrowthCount = 2;
+// The write rate is an average over this time.
+constexpr double kRateSeconds = 0.5;
 
 // A server's jobs may take this many CPUs before remote survivors yield to new items. Their transfers take as
 // much again, both here and at the lenders.
@@ -61,6 +67,8 @@ SpaceSnapshot SpaceAccountant::take_snapshot(TimePoint now, UnixSeconds unix_now
   snapshot.can_demote = remote.usable_slot_count > 0;
   snapshot.local_count = (log.page_count * geometry.slots_per_page) - snapshot.release_count;
   snapshot.live_count = store_.get_live_bytes() / geometry.segment_bytes;
+  snapshot.fits_floor =
+      snapshot.live_count + store_.count_metadata_slots() < floor_page_count_ * geometry.slots_per_page;
   snapshot.staged_count = subtract_saturating(order_.get_count(Group::kOverflow), log.overflow_head_count);
   snapshot.upload_count = order_.get_count(Group::kUploading);
   snapshot.clean_count = order_.get_count(Group::kClean);
@@ -69,12 +77,17 @@ SpaceSnapshot SpaceAccountant::take_snapshot(TimePoint now, UnixSeconds unix_now
 
   // The pressure takes the space of items only in a tenant that evicts in any case, so it starts no eviction.
   const double optional_pressure = std::max(snapshot.budget.write_pressure, snapshot.budget.remote_pressure);
-  const double pressure =
-      optional_pressure *
+  const double overflow =
       std::clamp((snapshot.budget.eviction_share / CleaningBudget::kMinOverflowShare) - 1, 0.0, 1.0);
+  const double pressure = optional_pressure * overflow;
   const double max_share = snapshot.can_demote ? kMaxStagedShare : kMaxReserveShare;
   const uint32_t data_count = subtract_saturating(snapshot.local_count, store_.count_metadata_slots());
-  snapshot.writer_reserve_count = get_reserve(data_count, max_share, pressure);
+  const double rate_pressure =
+      snapshot.can_demote
+          ? std::min(1.0, snapshot.budget.write_rate * kReserveSeconds / (max_share * (data_count + 1)))
+          : 0;
+  snapshot.writer_reserve_count =
+      get_reserve(data_count, max_share, std::max(pressure, rate_pressure * overflow));
   snapshot.reserve_count = Log::kSpareSlotCount + snapshot.writer_reserve_count +
                            dictionary_maintainer_.get_slot_count(snapshot.local_count);
   snapshot.capacity_count = snapshot.local_count + (remote.page_count * geometry.slots_per_page) -
@@ -143,21 +156,38 @@ void SpaceAccountant::record_load(const SpaceSnapshot& snapshot, uint32_t busy_c
   CleaningBudget budget = budget_;
   budget.cpu_pressure = std::min(1.0, busy_count_ * busy_count_);
   has_writer_waited_ |= snapshot.is_writer_waiting || (snapshot.can_demote && snapshot.wait.bypasses_network);
+  min_live_count_ = std::min(min_live_count_, snapshot.live_count);
+  if (snapshot.live_count > min_live_count_ + kMinGrowthCount) {
+    min_live_count_ = snapshot.live_count;
+    growth_time_ = snapshot.now;
+  }
   // Writes alone would lower eviction_share only after the budget had evicted items that fit.
   if (static_cast<double>(snapshot.local_surplus - snapshot.optional_count) >
           CleaningBudget::kMinOverflowShare * snapshot.local_count ||
-      (!snapshot.is_evicting && busy_count_ < kIdleBusyCount)) {
+      (!snapshot.is_evicting && busy_count_ < kIdleBusyCount &&
+       snapshot.now >= growth_time_ + kTurnoverDuration)) {
     budget.eviction_share = 0;
   }
   const uint64_t count = snapshot.log.client_segment_count;
-  if (const auto segment_count = static_cast<double>(count - std::exchange(client_segment_count_, count));
-      segment_count > 0) {
+  const auto segment_count = static_cast<double>(count - std::exchange(client_segment_count_, count));
+  if (const double seconds = to_seconds(snapshot.now - rate_time_); seconds >= kLoadSeconds) {
+    const double rate = static_cast<double>(count - std::exchange(rate_segment_count_, count)) / seconds;
+    budget.write_rate =
+        seconds < kRateSeconds ? std::lerp(rate, budget.write_rate, std::exp(-seconds / kRateSeconds)) : 0;
+    rate_time_ = snapshot.now;
+  }
+  if (segment_count > 0) {
     const uint64_t evicted_bytes = store_.get_counter(Counter::kEvictedBytes);
-    const double share = static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
-                         (segment_count * geometry.segment_bytes);
+    // An overflow continues while new keys take the space of garbage instead of items.
+    const double growth_count =
+        static_cast<double>(snapshot.live_count) - std::exchange(live_count_, snapshot.live_count);
+    const double share = ((static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
+                           geometry.segment_bytes) +
+                          (budget.is_overflowing() ? growth_count : 0)) /
+                         segment_count;
     // Over one turnover of the local slots, since compactions and evictions alternate in long runs.
-    budget.eviction_share = std::min(
-        1.0, std::lerp(share, budget.eviction_share, std::exp(-segment_count / snapshot.local_count)));
+    budget.eviction_share = std::clamp(
+        std::lerp(share, budget.eviction_share, std::exp(-segment_count / snapshot.local_count)), 0.0, 1.0);
     budget.write_pressure = std::lerp(std::exchange(has_writer_waited_, false) ? 1 : 0, budget.write_pressure,
                                       std::exp(-segment_count / kPressureSegmentCount));
   }

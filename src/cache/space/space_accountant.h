@@ -2,6 +2,7 @@
 // Thread-safe, except that calls of record_load must not overlap.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/statistics/cache_statistics.h"
@@ -26,7 +27,8 @@ class SpaceAccountant {
   SpaceAccountant(const SpaceAccountant&) = delete;
   SpaceAccountant& operator=(const SpaceAccountant&) = delete;
 
-  // Fills the members up to can_demote.
+  void set_floor_page_count(uint32_t page_count) { floor_page_count_ = page_count; }
+  // Fills the members up to fits_floor.
   SpaceSnapshot take_snapshot(TimePoint now, UnixSeconds unix_now) const;
   // `busy_count` threads have run jobs since the previous call.
   void record_load(const SpaceSnapshot& snapshot, uint32_t busy_count);
@@ -54,6 +56,8 @@ class SpaceAccountant {
   const PageReleaser& releaser_;
   const DictionaryMaintainer& dictionary_maintainer_;
 
+  std::atomic<uint32_t> floor_page_count_{0};
+
   mutable std::mutex mutex_;
   CleaningBudget budget_;  // Written under the mutex.
 
@@ -62,6 +66,11 @@ class SpaceAccountant {
   bool has_writer_waited_ = false;     // Since the last client segment.
   uint64_t client_segment_count_ = 0;  // At the last update of write_pressure.
   uint64_t evicted_bytes_ = 0;         // Likewise.
+  uint32_t live_count_ = 0;            // Likewise.
+  TimePoint rate_time_;
+  uint64_t rate_segment_count_ = 0;  // At that time.
+  TimePoint growth_time_;
+  uint32_t min_live_count_ = 0;  // Since then.
   uint64_t reported_segment_count_ = 0;
 };
 

@@ -75,7 +75,7 @@ SpaceSnapshot SpaceManager::take_snapshot() const {
   snapshot.eviction_run_count = eviction_run_count_;
   snapshot.wait = wait_decision_;
   inspector_.describe_findings(snapshot.findings);
-  snapshot.findings.can_compress = can_compress_;
+  snapshot.findings.compression = compression_;
   snapshot.findings.is_training = dictionary_maintainer_.is_training();
   JobTotals& totals = snapshot.jobs;
   for (const ActiveJob& job : jobs_) {
@@ -99,7 +99,7 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   drop_released_copies(snapshot);
   const RemoteStatus& remote = snapshot.remote;
   const MaintenanceConditions conditions = make_conditions(snapshot);
-  snapshot.findings.can_compress = can_compress_ = plan_compression(snapshot);
+  snapshot.findings.compression = compression_ = plan_compression(snapshot);
   ThreadState& state = store_.get_maintenance_state();
   MaintenanceStatus status =
       std::max({inspector_.run_step(snapshot), index_maintainer_.run_step(conditions, state),
@@ -112,6 +112,8 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
       remote.free_slot_count <= snapshot.remote_reserve_count + (2 * snapshot.max_staged_count);
   wait_decision_ = wait_queue_.decide_wait(snapshot, is_full);
   status = std::max(status, wait_queue_.wake_writers(snapshot));
+  compression_.has_work &=
+      snapshot.release_count > 0 || wait_decision_.awaits_compression || !wait_queue_.has_parked_writer();
   // An owner that is out of space would evict items within its size, so those of this tenant go first.
   if (const std::optional<Duration> wait = releaser_.update_owner_wait(snapshot)) {
     wait_decision_.has_waiting_owner = true;
@@ -134,7 +136,7 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
                    recency_maintainer_.run_step(snapshot, eviction_time_)});
 }
 
-bool SpaceManager::plan_compression(const SpaceSnapshot& snapshot) {
+CompressionStatus SpaceManager::plan_compression(const SpaceSnapshot& snapshot) {
   MaintenanceConditions conditions = make_conditions(snapshot);
   conditions.local_count -=
       std::min(snapshot.optional_count, snapshot.local_count);  // It precedes write-behind.
@@ -142,8 +144,9 @@ bool SpaceManager::plan_compression(const SpaceSnapshot& snapshot) {
   const bool has_changed = snapshot.log.free_slot_count > compression_refusal_.free_slot_count ||
                            snapshot.log.client_segment_count != compression_refusal_.client_segment_count ||
                            unix_now_ != compression_refusal_.time;
-  return compression_maintainer_.plan_work(conditions) && has_changed &&
-         (snapshot.release_count > 0 || !wait_queue_.has_parked_writer());
+  CompressionStatus status = compression_maintainer_.plan_work(conditions);
+  status.has_work &= has_changed;
+  return status;
 }
 
 void SpaceManager::apply_changes() {
@@ -262,7 +265,12 @@ MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& loc
   const uint32_t job_slot_count = store_.get_log().get_status().job_slot_count;
   for (JobKinds refused_kinds; !free_thread_indexes_.empty();) {
     SpaceSnapshot snapshot = take_snapshot();
-    if (needs_space(snapshot) || inspector_.has_idle_garbage()) selector_.find_candidates(snapshot);
+    if (needs_space(snapshot) || inspector_.has_idle_garbage()) {
+      const bool has_time =
+          compression_.has_work && !snapshot.is_writer_waiting && snapshot.release_count == 0;
+      selector_.find_candidates(
+          snapshot, has_time ? compression_maintainer_.list_started_segments() : std::vector<SegmentId>());
+    }
     const JobPlan plan = plan_next_job(snapshot, refused_kinds);
     update_thread_demand(snapshot, plan.kind > JobKind::kAwaitLentPages);
     if (plan.kind == JobKind::kAwaitLentPages) {

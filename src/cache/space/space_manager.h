@@ -45,6 +45,7 @@ class SpaceManager {
   bool request_index_growth() { return index_maintainer_.request_growth(); }
 
   CacheUsage get_usage(TimePoint now) const;
+  void set_floor_page_count(uint32_t page_count) { accountant_.set_floor_page_count(page_count); }
   uint32_t get_page_limit() const { return accountant_.get_page_limit(); }
 
   // Jobs are abandoned. Each of their steps leaves the store consistent, and the planner starts them again.
@@ -72,7 +73,7 @@ class SpaceManager {
 
   SpaceSnapshot take_snapshot() const;
   MaintenanceStatus run_bookkeeping();
-  bool plan_compression(const SpaceSnapshot& snapshot);
+  CompressionStatus plan_compression(const SpaceSnapshot& snapshot);
   void apply_changes();
   void drop_released_copies(const SpaceSnapshot& snapshot);
   bool update_clock(const SpaceSnapshot& snapshot);
@@ -115,7 +116,7 @@ class SpaceManager {
   TimePoint now_;
   UnixSeconds unix_now_ = 0;
   WaitDecision wait_decision_;
-  bool can_compress_ = false;
+  CompressionStatus compression_;
   struct {
     uint32_t free_slot_count = 0;
     uint64_t client_segment_count = 0;

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "cache/log/log.h"
+#include "cache/maintainer/maintenance_conditions.h"
 #include "cache/remote/remote_tier.h"
 #include "cache/store/eviction_clock.h"
 
@@ -25,13 +26,14 @@ struct WaitDecision {
   bool bypasses_network = false;   // The next local slot is freed without a transfer, by eviction if need be.
   bool has_waiting_owner = false;  // Another tenant waits for the pages that are being released.
   bool awaits_lent_pages = false;  // Rule 1 forbids an eviction.
-  uint32_t margin_count =
-      0;                    // The free slots that maintenance leaves to the writers, while uploads free more.
+  bool awaits_compression = false;  // Loaders do, and count as no waiting writers.
+  // The free slots that maintenance leaves to the writers, while uploads free more.
+  uint32_t margin_count = 0;
   Duration slot_wait{};     // Since any writer got a slot, if one is waiting.
   Duration longest_wait{};  // Of one waiting write, over all the slots that it needs or loses to others.
 };
 
-// The cleaner's budget: under load it trades memory for throughput. Each member is from 0 to 1.
+// The cleaner's budget: under load it trades memory for throughput. Pressures and shares are from 0 to 1.
 struct CleaningBudget {
   // The load costs a tenant less than this share of its items, so refills of those cannot sustain a higher
   // eviction_share.
@@ -40,16 +42,19 @@ struct CleaningBudget {
   static constexpr double kMaxLocalYield = 1.0 / 2;
   static constexpr double kMaxRemoteYield = 0.9;
 
+  // New keys force evictions, whatever maintenance does.
+  bool is_overflowing() const { return eviction_share >= kMinOverflowShare; }
   // The share of its segment that each cleaning should free. It is 0 in a tenant whose items fit.
   double get_local_yield() const { return cpu_pressure * get_overflow_share(kMaxLocalYield); }
   double get_remote_yield() const { return remote_pressure * get_overflow_share(kMaxRemoteYield); }
   double get_overflow_share(double max_share) const {
-    return eviction_share < kMinOverflowShare ? 0 : std::min(eviction_share, max_share);
+    return is_overflowing() ? std::min(eviction_share, max_share) : 0;
   }
 
   double cpu_pressure = 0;     // The square of the recent share of one CPU that jobs took.
   double write_pressure = 0;   // The recent share of client segments for which a writer waited or evicted.
   double remote_pressure = 0;  // 0 with spare CPU and link, and 1 if new items leave nothing of one of them.
+  double write_rate = 0;       // The recent client segments per second.
   double eviction_share = 0;   // The recently evicted bytes for each byte of client segments.
 };
 
@@ -76,7 +81,7 @@ struct Findings {
   bool has_expired_items = false;
   bool has_flushed_segments = false;
   bool is_inspecting = false;  // The inspection may yet find either.
-  bool can_compress = false;
+  CompressionStatus compression;
   bool is_training = false;  // A new dictionary may let further values be compressed.
 };
 
@@ -86,6 +91,8 @@ struct SpaceSnapshot {
   int64_t get_remote_surplus() const {
     return int64_t{remote.free_slot_count} - staged_count + std::min<int64_t>(remote.directory_surplus, 0);
   }
+  // Compression precedes demotion and eviction while more slots than these are free or clean.
+  uint32_t get_min_writer_count() const { return (writer_reserve_count + (optional_count / 2)) / 2; }
   // The staged segments that have or will get a leased slot, and those that are being uploaded.
   int64_t count_uploads() const {
     return upload_count +
@@ -120,6 +127,7 @@ struct SpaceSnapshot {
   uint32_t max_staged_count = 0;  // Of the first two together.
 
   bool can_demote = false;
+  bool fits_floor = false;  // The items and the metadata do.
   bool is_evicting = false;
   bool is_writer_waiting = false;
   uint32_t pending_block_count = 0;  // See IndexMaintainer::count_pending_blocks.

@@ -41,6 +41,7 @@ void ManagedCache::apply_config(const TenantConfig& config) {
   estimator_.set_tenant_bytes(config.size_bytes);
   cache_->set_max_value_bytes(config.max_value_bytes);
   cache_->set_compression_enabled(config.compresses_values);
+  cache_->set_floor_page_count(config.floor_bytes / page_bytes_);
   cache_->set_max_training_bytes(get_training_bytes(config));
   cache_->set_metadata_allowance_bytes((config.size_bytes / 100) + (config.max_buffered_bytes / 4));
 }
