@@ -61,8 +61,9 @@ Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<co
   control->sockets_ = std::move(*sockets);
   return control
       ->run_start_step([&] {
-        return control->open_components(nullptr).and_then(
-            [&] { return control->start_empty_tenants(state); });
+        return control->open_transport(nullptr)
+            .and_then([&] { return control->open_frontend(0); })
+            .and_then([&] { return control->start_empty_tenants(state); });
       })
       .map([&] { return std::move(control); });
 }
@@ -80,10 +81,14 @@ Result<std::unique_ptr<ControlLoop>> ControlLoop::resume(const std::shared_ptr<c
   for (const auto& [tenant, endpoint] : envelope.endpoints)
     control->sockets_[tenant] = adopt_listeners(endpoint.listeners);
   control->maintenance_.set_paused(true);
-  return control->run_start_step([&] { return control->open_components(&envelope); })
-      .and_then([&] { return control->control_plane_.restore_state(handover.parts); })
-      .and_then(
-          [&] { return control->run_start_step([&] { return control->start_restored_tenants(envelope); }); })
+  return control->run_start_step([&] { return control->open_transport(&envelope.transport); })
+      .and_then([&] { return control->restore_tenants(handover); })
+      .and_then([&] {
+        return control->run_start_step([&] {
+          control->start_restored_tenants();
+          return Result<>();
+        });
+      })
       .map([&] { return std::move(control); });
 }
 
@@ -174,7 +179,7 @@ void ControlLoop::start_serving() {
   for (const std::function<void()>& task : std::exchange(deferred_tasks_, {})) run_posted_task(task);
 }
 
-Result<> ControlLoop::open_components(const Envelope* envelope) {
+Result<> ControlLoop::open_transport(const SavedTransport* saved) {
   const NodeConfig& node = config_->node;
   Result<std::unique_ptr<PeerTransport>> transport = PeerTransport::open(
       loop_.get_context(), arena_,
@@ -183,7 +188,7 @@ Result<> ControlLoop::open_components(const Envelope* envelope) {
        .cluster_keys = node.cluster_keys,
        .thread_count = get_background_thread_count(*config_),
        .pool_bytes = config_->get_pool_bytes(),
-       .saved = envelope != nullptr ? &envelope->transport : nullptr,
+       .saved = saved,
        .on_message =
            [this](Incarnation, std::string_view bytes) {
              if (is_serving_) finish_peer_message(tracker_.on_control_message(bytes, Clock::now()));
@@ -202,10 +207,15 @@ Result<> ControlLoop::open_components(const Envelope* envelope) {
            }});
   if (!transport) return tl::unexpected(transport.error());
   transport_ = std::move(*transport);
+  return {};
+}
+
+Result<> ControlLoop::open_frontend(size_t inherited_count) {
+  const NodeConfig& node = config_->node;
   frontend_ = std::make_unique<Frontend>(
       node,
       [this](boost::asio::io_context& worker_loop) { return transport_->create_page_reader(worker_loop); },
-      envelope != nullptr ? envelope->count_connections() : 0);
+      inherited_count);
   const int endpoint_count = static_cast<int>(sockets_.size());  // The listening sockets are open already.
   if (Result<> has_descriptors = frontend_->check_free_descriptors(endpoint_count); !has_descriptors)
     return has_descriptors;
@@ -224,17 +234,22 @@ Result<> ControlLoop::start_empty_tenants(const SavedState& state) {
   });
 }
 
+Result<> ControlLoop::restore_tenants(const Handover& handover) {
+  return open_frontend(handover.envelope.count_connections())
+      .and_then([&] { return control_plane_.restore_state(handover.parts); })
+      .and_then([&] { return check_config(*config_); })
+      .and_then([&] { return tenants_->restore_endpoints(*config_, handover.envelope.endpoints); });
+}
+
 // No request runs until every connection and listener is back, since any of them may have an abandoned write.
-Result<> ControlLoop::start_restored_tenants(const Envelope& envelope) {
-  return check_config(*config_)
-      .and_then([&] { return tenants_->restore_endpoints(*config_, envelope.endpoints); })
-      .map([&] {
-        apply_config(config_, sockets_);
-        const std::unique_ptr<ThreadPause> pause = frontend_->pause_threads();
-        tenants_->visit_endpoints([](TenantEndpoint& endpoint) { endpoint.set_held(false); });
-        maintenance_.set_paused(false);
-        start_serving();
-      });
+void ControlLoop::start_restored_tenants() {
+  apply_config(config_, sockets_);
+  {
+    const std::unique_ptr<ThreadPause> pause = frontend_->pause_threads();
+    tenants_->visit_endpoints([](TenantEndpoint& endpoint) { endpoint.set_held(false); });
+  }
+  maintenance_.set_paused(false);
+  start_serving();
 }
 
 Result<> ControlLoop::check_config(const Config& config) {

@@ -90,10 +90,14 @@ class ControlLoop final : private ControlPlane::Host {
   Result<> run_start_step(const std::function<Result<>()>& step);
   void run_and_wait(const std::function<void()>& step);
 
+  // These two precede start_serving, and can run on any thread. `inherited_count` is that of Frontend.
+  Result<> open_frontend(size_t inherited_count);
+  Result<> restore_tenants(const Handover& handover);
+
   // These run on the control thread.
-  Result<> open_components(const Envelope* envelope);
+  Result<> open_transport(const SavedTransport* saved);
   Result<> start_empty_tenants(const SavedState& state);
-  Result<> start_restored_tenants(const Envelope& envelope);
+  void start_restored_tenants();
   void start_serving();
   void run_posted_task(const std::function<void()>& task);
   Result<> check_config(const Config& config);

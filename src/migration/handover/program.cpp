@@ -107,11 +107,14 @@ Result<std::string> read_file_identity(const std::filesystem::path& path) {
                      status.st_mtim.tv_nsec);
 }
 
-std::string execute_with_handover(int file, std::span<const int> descriptors) {
-  set_descriptor_flags(descriptors, 0);
+std::string execute_with_handover(int file, std::span<const int> owned, std::span<const int> foreign) {
+  // Borrowers then reconnect while the next program loads. Where this fails, close_other_descriptors follows.
+  close_range(kFirstDescriptor, ~0U, CLOSE_RANGE_CLOEXEC);
+  set_descriptor_flags(owned, 0);
+  set_descriptor_flags(foreign, 0);
   set_descriptor_flags({&file, 1}, 0);
   std::string cause = execute_program({fmt::format("{}={}", kHandoverVariable, file)});
-  set_descriptor_flags(descriptors, FD_CLOEXEC);
+  set_descriptor_flags(owned, FD_CLOEXEC);
   return cause;
 }
 
@@ -143,7 +146,7 @@ std::vector<int> list_inheritable_descriptors() {
   return descriptors;
 }
 
-// Asio opens its sockets without FD_CLOEXEC, so the previous program's peer connections are still open.
+// Asio opens its sockets without FD_CLOEXEC, and some threads run until the execve.
 void close_other_descriptors(std::vector<int> owned, std::span<const int> foreign) {
   set_descriptor_flags(owned, FD_CLOEXEC);
   std::vector<int> kept = std::move(owned);

@@ -19,8 +19,8 @@ std::filesystem::path get_program_path();
 Result<std::string> read_file_identity(const std::filesystem::path& path);
 
 // Runs the program at get_program_path with this one's arguments. It gets `file` from take_handover_file, and
-// `descriptors` stay open. Returns the cause if the kernel refuses, and nothing has changed then.
-std::string execute_with_handover(int file, std::span<const int> descriptors);
+// `owned` and `foreign` stay open. Returns the cause if the kernel refuses, and nothing has changed then.
+std::string execute_with_handover(int file, std::span<const int> owned, std::span<const int> foreign);
 // Likewise, for a start without state. Only the standard streams and `descriptors` stay open.
 std::string execute_without_handover(std::span<const int> descriptors);
 

@@ -85,7 +85,8 @@ class Upgrader {
     if (is_stop_signal_pending()) return make_error("the server is stopping");
     if (read_file_identity(program_) != program_identity_)
       return make_error("{} has changed during the upgrade; try again", program_.string());
-    return tl::unexpected(execute_with_handover(file_.get(), envelope_.list_descriptors()));
+    return tl::unexpected(
+        execute_with_handover(file_.get(), envelope_.list_descriptors(), envelope_.foreign_descriptors));
   }
 
   const UpgradeSource source_;
