@@ -84,6 +84,9 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_slower_than(const Lender& other) const {
     return get_expected_latency() > (other.get_expected_latency() * 3 / 2) + std::chrono::microseconds(200);
   }
+  // It has announced an outage of milliseconds, which loses nothing. So every read is required, as a
+  // mutation's is.
+  bool is_upgrading(TimePoint now) const { return now < upgrade_end_time_.load(std::memory_order_relaxed); }
   // The session has ended. A later one has a new Lender.
   bool is_removed() const { return lease_deadline_.load(std::memory_order_relaxed) == TimePoint::min(); }
 
@@ -111,6 +114,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   OutageWait& get_outage_wait() { return outage_wait_; }
   void set_link_limited_until(TimePoint time) { lag_end_time_.store(time, std::memory_order_relaxed); }
   void set_throttled_until(TimePoint time) { throttle_end_time_.store(time, std::memory_order_relaxed); }
+  void set_upgrade_end_time(TimePoint time) { upgrade_end_time_.store(time, std::memory_order_relaxed); }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
   TransferBacklog& get_transfer_backlog() { return transfer_backlog_; }
   const TransferBacklog& get_transfer_backlog() const { return transfer_backlog_; }
@@ -124,6 +128,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<TimePoint> lag_end_time_{TimePoint::min()};
   std::atomic<TimePoint> throttle_end_time_{TimePoint::min()};
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
+  std::atomic<TimePoint> upgrade_end_time_{TimePoint::min()};
   TransferBacklog transfer_backlog_;
   std::atomic<bool> is_suspect_{false};
   std::atomic<bool> is_silent_{false};

@@ -29,6 +29,23 @@ class ShutdownTest : public ScriptedFleetTest {
   }
 };
 
+TEST_F(ShutdownTest, AnUpgradeIsAnnouncedToEachBorrower) {
+  std::vector<Effect> effects;
+  run_step(0, [&](Tracker& tracker, TimePoint) {
+    tracker.announce_upgrade();
+    effects = tracker.take_effects();
+  });
+  ASSERT_EQ(effects.size(), 1);
+  const auto notice = std::get<effect::SendControl>(effects.front());
+  EXPECT_EQ(notice.address, sim::get_server_address(1));
+  run_step(1, [&](Tracker& tracker, TimePoint now) {
+    EXPECT_TRUE(tracker.on_control_message(notice.bytes, now));
+    effects = tracker.take_effects();
+  });
+  ASSERT_EQ(effects.size(), 1);
+  EXPECT_EQ(std::get<effect::ExpectLenderUpgrade>(effects.front()).lender, get_incarnation(0));
+}
+
 TEST_F(ShutdownTest, WaitsUntilTheBorrowerHasMovedAndCannotBeUndone) {
   prepare_shutdown(0);
   run_step(0, [](Tracker& tracker, TimePoint now) { tracker.stop_drain(now); });

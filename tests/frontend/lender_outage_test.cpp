@@ -48,6 +48,19 @@ TEST_F(LenderOutageTest, MutationsAskASuspectLenderUntilItIsSilent) {
   EXPECT_EQ(client_.send_request("get k\r\nincr k 1\r\n"), "END\r\n2\r\n");
 }
 
+TEST_F(LenderOutageTest, GetsWaitLikeMutationsWhileTheLenderUpgrades) {
+  lender_.set_upgrade_end_time(harness_.get_time() + seconds(3));
+  EXPECT_EQ(client_.send_request("mg k v\r\n"), "EN\r\n") << "a silent lender is not awaited";
+  lender_.set_silent(false);
+  harness_.get_network().set_faults({.failure_rate = 1});
+  client_.append_input("mg k v\r\n");
+  for (int round = 0; round < 10; ++round) ASSERT_EQ(client_.run_turn(), "");
+  harness_.get_network().set_faults({});
+  EXPECT_EQ(client_.send_request("mg large v\r\n"), "VA 1\r\n1\r\nVA 30000\r\n" + large_value_ + "\r\n");
+  harness_.advance_time(seconds(3));
+  EXPECT_EQ(client_.send_request("mg short v\r\n"), "EN\r\n");
+}
+
 TEST_F(LenderOutageTest, MutationRepeatsFailedReads) {
   end_outage();
   harness_.get_network().set_faults({.failure_rate = 1});

@@ -54,7 +54,7 @@ void RemoteItems::add_read(const Log& log, const Segment& segment, uint32_t offs
                          .generation = location.generation,
                          .offset = location.offset + offset,
                          .length = byte_count,
-                         .is_required = is_required_,
+                         .is_required = is_required_ || location.lender->is_upgrading(*round_start_time_),
                          .max_wait = kMaxOutageWait - wait_time_,
                          .alternative = location.alternative});
   total_bytes_ += byte_count;

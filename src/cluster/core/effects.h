@@ -129,6 +129,11 @@ struct RemoveLender {
   Incarnation lender = 0;
 };
 
+// Lender::set_upgrade_end_time, if there is such a Lender.
+struct ExpectLenderUpgrade {
+  Incarnation lender = 0;
+};
+
 // Time a read-back of `byte_count` from `page`, and call Tracker::on_transfer_rate. Best effort.
 struct MeasureTransferRate {
   Incarnation lender = 0;
@@ -159,13 +164,13 @@ struct Log {
 
 }  // namespace effect
 
-using Effect =
-    std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages, effect::DiscardPages,
-                 effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::SetTargetPageCount,
-                 effect::ExpediteLocalPages, effect::SetAwaitsLentPages, effect::AddRemotePages,
-                 effect::ReleaseRemotePages, effect::CancelRemoteRelease, effect::DropRemotePages,
-                 effect::AddReplicaPages, effect::PromoteReplicaPages, effect::LimitReplicaPages,
-                 effect::SetLeaseDeadline, effect::RemoveLender, effect::MeasureTransferRate,
-                 effect::ListColdPages, effect::ExposePages, effect::FencePages, effect::Log>;
+using Effect = std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages,
+                            effect::DiscardPages, effect::StartTenant, effect::StopTenant,
+                            effect::AddLocalPages, effect::SetTargetPageCount, effect::ExpediteLocalPages,
+                            effect::SetAwaitsLentPages, effect::AddRemotePages, effect::ReleaseRemotePages,
+                            effect::CancelRemoteRelease, effect::DropRemotePages, effect::AddReplicaPages,
+                            effect::PromoteReplicaPages, effect::LimitReplicaPages, effect::SetLeaseDeadline,
+                            effect::RemoveLender, effect::ExpectLenderUpgrade, effect::MeasureTransferRate,
+                            effect::ListColdPages, effect::ExposePages, effect::FencePages, effect::Log>;
 
 }  // namespace memtide

@@ -567,6 +567,12 @@ void LenderSession::flush_renewal(uint32_t borrower_count) {
   context_.send_control(borrower_address_, message);
 }
 
+void LenderSession::send_upgrade_notice() const {
+  wire::Control message = make_message();
+  message.mutable_upgrade_notice();
+  context_.send_control(borrower_address_, message);
+}
+
 void LenderSession::send_close() {
   wire::Control message = make_message();
   message.mutable_lender_close();

@@ -112,6 +112,7 @@ class LenderSession {
   // Sends a renewal if there is a heartbeat to answer or a change to announce.
   void flush_renewal(uint32_t borrower_count);
   void send_close();
+  void send_upgrade_notice() const;
 
   uint64_t get_id() const { return id_; }
   const std::string& get_borrower_address() const { return borrower_address_; }

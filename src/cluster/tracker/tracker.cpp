@@ -169,6 +169,9 @@ Result<> Tracker::on_control_message(std::string_view bytes, TimePoint now) {
       parts.gossip.get_offer_cache().refresh_offer(message->lender(), {});
       parts.borrowing.on_close(*message);
       break;
+    case wire::Control::kUpgradeNotice:
+      parts.context.emit_effect(effect::ExpectLenderUpgrade{message->lender()});
+      break;
     case wire::Control::KIND_NOT_SET:
       break;
   }
@@ -278,6 +281,10 @@ void Tracker::start_open_ended_drain(TimePoint now) {
   parts_->begin_step(now);
   parts_->lending.start_drain(std::nullopt);
   parts_->end_step_and_plan();
+}
+
+void Tracker::announce_upgrade() {
+  for (const auto& [borrower, session] : parts_->lending.get_sessions()) session.send_upgrade_notice();
 }
 
 void Tracker::stop_drain(TimePoint now) {

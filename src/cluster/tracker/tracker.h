@@ -100,6 +100,8 @@ class Tracker {
   void restore_forgotten_members(std::span<const MemberSnapshot> members);
   // Takes the result of an earlier incarnation's get_seeds, after its members have been restored.
   void restore_seeds(const SeedMembers& seeds);
+  // Tells the borrowers that this server is about to be upgraded. It changes no lease.
+  void announce_upgrade();
   // Stops lending for good, and gives the borrowers `timeout` to move their items. From now on this server
   // ends its own leases as soon as a lender recalls pages, so servers that stop together do not wait for each
   // other.

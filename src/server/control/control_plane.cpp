@@ -12,6 +12,8 @@ namespace {
 
 // Of Cache::run_maintenance.
 constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+// From a lender's notice until its next program serves.
+constexpr Duration kMaxUpgradeTime = std::chrono::seconds(3);
 // For each lease. They bound the size of a heartbeat.
 constexpr uint32_t kMaxReportedEmptyPages = 1024;
 constexpr uint32_t kMaxReportedColdPages = 4096;
@@ -332,6 +334,11 @@ void ControlPlane::apply_effect(const effect::SetLeaseDeadline& effect) {
 void ControlPlane::apply_effect(const effect::RemoveLender& effect) {
   if (const auto removed = lenders_.extract(effect.lender))
     removed.mapped()->set_lease_deadline(TimePoint::min());
+}
+
+void ControlPlane::apply_effect(const effect::ExpectLenderUpgrade& effect) const {
+  if (Lender* lender = find_lender(effect.lender))
+    lender->set_upgrade_end_time(host_.get_time() + kMaxUpgradeTime);
 }
 
 void ControlPlane::apply_effect(const effect::MeasureTransferRate& effect) {

@@ -90,6 +90,7 @@ class ControlPlane {
   void apply_effect(const effect::DropRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
+  void apply_effect(const effect::ExpectLenderUpgrade& effect) const;
   void apply_effect(const effect::MeasureTransferRate& effect);
   void apply_effect(const effect::ListColdPages& effect);
   void apply_effect(const effect::ExposePages& effect);

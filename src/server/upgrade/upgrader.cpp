@@ -56,6 +56,9 @@ class Upgrader {
   Result<> suspend_server() {
     for (int attempt = 1;; ++attempt) {
       flush_log();
+      // The notices have time to arrive while the admin interface pauses.
+      source_.control.run_task(
+          [](const ControlLoop::Context& context) { context.tracker.announce_upgrade(); });
       admin_pause_ = source_.admin.pause_requests();
       Result<> suspended = source_.control.suspend_server().map(
           [&](std::unique_ptr<Suspension> suspension) { suspension_ = std::move(suspension); });

@@ -111,6 +111,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
     tenants_.at(effect.tenant).awaits_lent_pages = effect.is_enabled;
   }
   static void apply_effect(const effect::ExpediteLocalPages& /*effect*/) {}
+  static void apply_effect(const effect::ExpectLenderUpgrade& /*effect*/) {}
   static void apply_effect(const effect::MeasureTransferRate& /*effect*/) {}
   void apply_effect(const effect::ListColdPages& effect);
   static void apply_effect(const effect::Log& /*effect*/) {}

@@ -100,7 +100,8 @@ bool RemoteReader::can_read(const Segment* segment, bool is_required) const {
   if (!is_required && context_.is_shedding) return false;
   const Lender& lender = *store_.get_log().choose_remote_location(*segment, context_.now).lender;
   return lender.holds_pages(context_.now) &&
-         (!lender.is_suspect() || (is_required && !lender.is_silent() && context_.remote_items.can_wait()));
+         (!lender.is_suspect() || ((is_required || lender.is_upgrading(context_.now)) &&
+                                   !lender.is_silent() && context_.remote_items.can_wait()));
 }
 
 // Requires the shard's lock.
@@ -156,6 +157,7 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
 void RemoteReader::examine_unread_part(const Segment& segment, Outcome outcome, bool is_required,
                                        Lookup& lookup) {
   lookup.lender = store_.get_log().choose_remote_location(segment, context_.now).lender;
+  is_required |= lookup.lender->is_upgrading(context_.now) && !context_.is_shedding;
   if (outcome == Outcome::kDamagedCopy) {
     context_.thread.add_count(Counter::kChecksumFailures);
     outcome = Outcome::kNotRequested;
