@@ -146,6 +146,11 @@ bool FakeNetwork::has_transfer() const {
   return !transfers_.empty();
 }
 
+std::map<std::pair<Incarnation, PageIndex>, std::string> FakeNetwork::copy_pages() const {
+  const std::scoped_lock lock(mutex_);
+  return pages_;
+}
+
 bool FakeNetwork::read(Incarnation lender, PageIndex page, uint32_t offset, std::span<char> destination) {
   const std::scoped_lock lock(mutex_);
   auto found = pages_.find({lender, page});

@@ -61,6 +61,8 @@ class FakeNetwork final : public PageTransfer {
   bool has_transfer() const;
   uint64_t get_transferred_bytes() const { return transferred_bytes_; }
 
+  // Each page, up to the end of its last written range.
+  std::map<std::pair<Incarnation, PageIndex>, std::string> copy_pages() const;
   // Reads what the page holds now.
   bool read(Incarnation lender, PageIndex page, uint32_t offset, std::span<char> destination);
 
