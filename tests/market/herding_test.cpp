@@ -158,6 +158,32 @@ TEST(HerdingTest, RefusalsCountOnlyInALargeFleetAndWhileTheyAreFrequentAndRecent
   EXPECT_FALSE(history.has_many_refusals(400, kNow));
 }
 
+TEST(HerdingTest, AfterARefusalScarcePagesAreRequestedOnlyOnAFreshStatementAndOneAtATime) {
+  const TenantState tenant{.settings = {.size_pages = 1000}};
+  const LenderCandidate scarce{.lender = 8, .price = kColdPrice, .idle_pages = 10, .supply_time = kNow};
+  const LenderCandidate ample{.lender = 8, .price = kColdPrice, .idle_pages = 200, .supply_time = kNow};
+  RefusalHistory history;
+  EXPECT_FALSE(history.is_outdated(scarce, tenant, kNow + 1s));
+  record_answers(history, 1, 0);
+  EXPECT_FALSE(history.is_outdated(scarce, tenant, kNow + 100ms));
+  EXPECT_TRUE(history.is_outdated(scarce, tenant, kNow + 200ms));
+  EXPECT_FALSE(history.is_outdated(ample, tenant, kNow + 10s));
+  EXPECT_FALSE(history.is_outdated(scarce, tenant, kNow + 1min));
+  history.record_request(2, scarce);
+  EXPECT_TRUE(history.is_outdated(ample, tenant, kNow));
+}
+
+TEST(HerdingTest, AfterARefusalABidNeedsAMarginOverTheStatedPrice) {
+  const LenderCandidate live{.price = make_live_price(10)};
+  RefusalHistory history;
+  EXPECT_FALSE(history.is_marginal(live, make_live_price(11), kNow));
+  record_answers(history, 1, 0);
+  EXPECT_TRUE(history.is_marginal(live, make_live_price(11), kNow));
+  EXPECT_FALSE(history.is_marginal(live, make_live_price(14), kNow));
+  EXPECT_TRUE(history.is_marginal({.price = kColdPrice, .idle_pages = 2}, kCreditPrice, kNow));
+  EXPECT_FALSE(history.is_marginal({.price = kColdPrice, .idle_pages = 3}, kCreditPrice, kNow));
+}
+
 TEST(HerdingTest, TimeoutsAreNoRefusals) {
   RefusalHistory history;
   for (int index = 0; index < 10; ++index) {

@@ -87,6 +87,7 @@ struct BorrowedLease {
   uint32_t pending_recall_pages = 0;
   TimePoint last_grant_time;
   Supply lender_supply;  // From the latest renewal.
+  TimePoint supply_time;  // When that arrived.
 };
 
 // The replica pages that one local tenant leases or has requested at one lender.

@@ -70,6 +70,7 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
     return;
   }
   lender_supply_ = decode_supply(renewal.supply());
+  supply_time_ = context_.now;
   borrower_count_ = renewal.borrower_count();
   while (applied_sequence_ < renewal.last_sequence()) {
     apply_change(renewal.changes(static_cast<int>(applied_sequence_++ - preceding_sequence)));

@@ -117,6 +117,7 @@ class BorrowerSession {
   const NodeIdentity& get_lender() const { return lender_; }
   uint32_t get_borrower_count() const { return borrower_count_; }
   const Supply& get_lender_supply() const { return lender_supply_; }
+  TimePoint get_supply_time() const { return supply_time_; }
   const std::map<TenantId, Holding>& get_holdings() const { return holdings_; }
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
   const std::map<TenantId, Holding>& get_replicas() const { return replicas_; }
@@ -137,7 +138,7 @@ class BorrowerSession {
           penalty_end_time_, renewed_send_time_, heartbeat_time_, heartbeat_, heartbeat_sequence_,
           last_send_time_, applied_sequence_, is_confirmed_, last_request_id_, measured_bytes_per_second_,
           measurement_time_, last_measurement_time_, last_sample_bytes_per_second_, last_sample_time_,
-          late_renewal_time_, lender_supply_, borrower_count_, replicas_, replica_requests_);
+          late_renewal_time_, lender_supply_, borrower_count_, replicas_, replica_requests_, supply_time_);
   }
 
  private:
@@ -212,6 +213,7 @@ class BorrowerSession {
   uint32_t borrower_count_ = 0;           // Of the lender, from the latest renewal.
   std::map<TenantId, Holding> replicas_;  // Only their `pages` are used. None is empty.
   std::map<TenantId, ReplicaRequest> replica_requests_;
+  TimePoint supply_time_;  // When `lender_supply_` arrived.
 };
 
 }  // namespace memtide

@@ -30,7 +30,7 @@ void OfferCache::merge_offers(const wire::Probe& probe) {
     if (offer.supply.idle_pages > 0) {
       known->idle_expiry = std::max(known->idle_expiry, offer.time + kMaxOfferAge);
     }
-    if (offer.time > known->time) {
+    if (offer.time > std::max(known->time, known->refresh_time)) {
       *known = {offer, known->idle_expiry};
     }
   }
@@ -53,6 +53,7 @@ void OfferCache::refresh_offer(Incarnation lender, const Supply& supply) {
   // The time stays, so that the lenders in use do not displace the rest of the sample.
   if (const auto known = std::ranges::find(offers_, lender, &Offer::lender); known != offers_.end()) {
     known->supply = supply;
+    known->refresh_time = context_.now;
   }
 }
 

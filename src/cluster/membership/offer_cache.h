@@ -27,10 +27,11 @@ class OfferCache {
 
  private:
   struct Entry : Offer {
-    void visit_state(auto& visit) { visit(static_cast<Offer&>(*this), idle_expiry); }
+    void visit_state(auto& visit) { visit(static_cast<Offer&>(*this), idle_expiry, refresh_time); }
 
     // Until then, other caches may hold an offer of idle pages that this entry must replace.
     TimePoint idle_expiry;
+    TimePoint refresh_time = TimePoint::min();  // When the lender itself last stated `supply` in a renewal.
   };
 
   // Keeps the freshest entries: idle offers first, then their withdrawals, then all others.

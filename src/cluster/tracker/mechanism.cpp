@@ -226,7 +226,8 @@ std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
            .page_count = holding.get_retained_page_count() - holding.get_pending_recall_page_count(),
            .pending_recall_pages = holding.get_pending_recall_page_count(),
            .last_grant_time = holding.last_grant_time,
-           .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply()});
+           .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply(),
+           .supply_time = session.get_supply_time()});
     }
   }
   return leases;

@@ -31,6 +31,12 @@ constexpr Duration kRefusalLifetime = 16 * kLeadTime;
 // Refusals say nothing about an offer of more than this multiple of the refused ones.
 constexpr double kExceptionalSizeFactor = 4;
 constexpr double kRefusedSizeWeight = 0.25;  // Of the latest one in their mean.
+// Scarcity outlasts the refusals that show it, since its rule prevents most of them.
+constexpr Duration kScarcityDuration = std::chrono::minutes(1);
+// Prices rise with the bids, so one that a bid has only just passed is usually above it again.
+constexpr double kMinBidFactor = 1.3;
+// A busy tenant reports, and so may request pages, every 100 ms.
+constexpr Duration kMaxSupplyAge = std::chrono::milliseconds(110);
 // Of the 24 idle offers that a server knows. With fewer, they may be all that the fleet has.
 constexpr uint32_t kMinCommonOfferCount = 12;
 
@@ -91,6 +97,17 @@ void RefusalHistory::remove_stale_offers(std::vector<Offer>& offers) const {
 bool RefusalHistory::allows_request(const LenderCandidate& candidate, TimePoint now) const {
   if (is_transient(candidate.idle_pages)) return false;
   return is_exceptional(candidate.idle_pages) || (now >= pause_end_time_ && offered_pages_.empty());
+}
+
+bool RefusalHistory::is_marginal(const LenderCandidate& candidate, const Price& bid, TimePoint now) const {
+  if (now >= refusal_time_ + kScarcityDuration) return false;
+  return candidate.price.is_idle() ? is_transient(candidate.idle_pages) : bid.hits_per_second < kMinBidFactor * candidate.price.hits_per_second;
+}
+
+bool RefusalHistory::is_outdated(const LenderCandidate& candidate, const TenantState& tenant, TimePoint now) const {
+  if (now >= refusal_time_ + kScarcityDuration) return false;
+  return (now > candidate.supply_time + kMaxSupplyAge && !has_ample_pages(candidate, tenant)) ||
+         std::ranges::any_of(offered_pages_, [&](const auto& request) { return request.first.second == candidate.lender; });
 }
 
 bool RefusalHistory::is_exceptional(uint32_t idle_pages) const {

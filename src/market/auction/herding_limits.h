@@ -54,6 +54,11 @@ class RefusalHistory {
   void visit_state(auto& visit) {
     visit(offered_pages_, score_, refused_page_log_, refusal_time_, pause_end_time_);
   }
+  // For a while after a refusal, a request needs a good chance, so these two may be true.
+  // The candidate has only transient idle pages, or a price that may have passed `bid` by now.
+  bool is_marginal(const LenderCandidate& candidate, const Price& bid, TimePoint now) const;
+  // Other requests may have taken its pages since it stated them. Its next renewal will tell.
+  bool is_outdated(const LenderCandidate& candidate, const TenantState& tenant, TimePoint now) const;
 
  private:
   // True for many more idle pages than the refused offers had, as at a server that has just joined.
@@ -63,7 +68,7 @@ class RefusalHistory {
       offered_pages_;            // The idle ones, of the open requests.
   uint32_t score_ = 0;           // Rises with each refusal, and falls with each grant.
   double refused_page_log_ = 0;  // The moving mean of log2(1 + idle pages) of the refused offers.
-  TimePoint refusal_time_;
+  TimePoint refusal_time_ = TimePoint::min();
   TimePoint pause_end_time_;
 };
 

@@ -24,6 +24,8 @@ bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant
   return candidate.lease_pages > std::max(tenant.settings.size_pages, tenant.remote_pages / 2);
 }
 
+uint32_t get_lot_pages(const TenantState& tenant) { return std::max(kMinLotPages, tenant.settings.size_pages / kLotsPerSize); }
+
 }  // namespace
 
 std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
@@ -35,14 +37,14 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
            now > entry.second.quote_end_time + (kLeadTime * (1U << kMaxBackoffDoublings));
   });
   std::vector<LenderCandidate> candidates;
-  const auto add_candidate = [&](Incarnation lender, const Supply& supply, uint32_t lease_pages) {
+  const auto add_candidate = [&](Incarnation lender, const Supply& supply, TimePoint supply_time, uint32_t lease_pages) {
     Price price = get_supply_price(supply).amortize_cost(demand_seconds);
     if (const auto found = contacts_.find(lender);
         found != contacts_.end() && now < found->second.quote_end_time) {
       price = std::max(price, found->second.quoted_price);
     }
     if (price != kUnavailablePrice)
-      candidates.push_back({lender, price, price.is_idle() ? supply.idle_pages : 0, lease_pages});
+      candidates.push_back({.lender = lender, .price = price, .idle_pages = price.is_idle() ? supply.idle_pages : 0, .lease_pages = lease_pages, .supply_time = supply_time});
   };
 
   std::vector<Incarnation> current_lenders;
@@ -51,7 +53,7 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
     if (lease.tenant != tenant) continue;
     current_lenders.push_back(lease.lender);
     lender_count += lease.page_count > 0 ? 1 : 0;
-    if (lease.pending_recall_pages == 0) add_candidate(lease.lender, lease.lender_supply, lease.page_count);
+    if (lease.pending_recall_pages == 0) add_candidate(lease.lender, lease.lender_supply, lease.supply_time, lease.page_count);
   }
   const auto is_new = [&](Incarnation lender) {
     return std::ranges::find(current_lenders, lender) == current_lenders.end();
@@ -60,7 +62,7 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
       contacts_, [&](const auto& entry) { return entry.second.has_open_request && is_new(entry.first); }));
   if (lender_count + pending_count >= kMaxLendersPerTenant) return candidates;
   for (const Offer& offer : offers) {
-    if (is_new(offer.lender)) add_candidate(offer.lender, offer.supply, 0);
+    if (is_new(offer.lender)) add_candidate(offer.lender, offer.supply, offer.time, 0);
   }
   // Offers also arrive through third parties, so a lender that has timed out is retried early only if needed.
   if (std::ranges::none_of(candidates, &LenderCandidate::idle_pages)) end_timeout_backoffs(offers);
@@ -131,14 +133,15 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   contact.quote_end_time = now + to_duration(to_seconds(kLeadTime) * jitter * (1U << contact.refusal_count));
 }
 
+bool has_ample_pages(const LenderCandidate& candidate, const TenantState& tenant) { return candidate.idle_pages >= 2 * get_lot_pages(tenant); }
+
 uint32_t spread_candidates(std::vector<LenderCandidate>& candidates, const TenantState& tenant,
                            uint32_t page_count) {
-  const uint32_t lot_pages = std::max(kMinLotPages, tenant.settings.size_pages / kLotsPerSize);
+  const uint32_t lot_pages = get_lot_pages(tenant);
   const uint32_t share_pages =
       std::max(lot_pages, (tenant.remote_pages + tenant.requested_pages + page_count) / kSpreadCount);
-  // A smaller offer may be gone already, and costs a request more.
   const auto is_ample = [&](const LenderCandidate& candidate) {
-    return candidate.idle_pages >= 2 * lot_pages;
+    return has_ample_pages(candidate, tenant);
   };
   const auto ample_count = static_cast<uint32_t>(std::ranges::count_if(candidates, is_ample));
   if (ample_count == 0) return kUnlimitedPages;

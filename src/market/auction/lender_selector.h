@@ -25,6 +25,7 @@ struct LenderCandidate {
   uint32_t lease_pages = 0;  // That the tenant holds there.
   RackId rack = 0;
   uint32_t rack_pages = 0;  // That it holds in that rack.
+  TimePoint supply_time;  // When the lender stated its supply.
 };
 
 class LenderSelector {
@@ -62,6 +63,9 @@ class LenderSelector {
 
   std::map<Incarnation, Contact> contacts_;
 };
+
+// Whether the candidate has so many idle pages that they are still there when a request arrives.
+bool has_ample_pages(const LenderCandidate& candidate, const TenantState& tenant);
 
 // Limits what the failure of one rack or lender costs, as far as others have ample idle pages. Erases the
 // candidates that hold too many of the tenant's pages, or whose rack does, and returns the most pages for one

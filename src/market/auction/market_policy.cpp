@@ -96,7 +96,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
   struct Buyer {
     void visit_state(auto& visit) {
       visit(selector, next_return_time, refusal_time, has_failed, growth_bytes, attempt_time,
-            next_replica_time, next_promotion_time);
+            next_replica_time, next_promotion_time, awaits_supply);
     }
 
     bool has_competitors(TimePoint now) const {
@@ -111,6 +111,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
     double growth_bytes = 0;
     TimePoint attempt_time;
     TimePoint next_replica_time;
+    bool awaits_supply = false;  // It has passed over a lender whose stated supply was outdated.
     TimePoint next_promotion_time;  // After a refusal.
   };
 
@@ -235,12 +236,14 @@ void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& acc
                                  .allows_only_idle_pages = true,
                                  .excludes_silent_leases = true});
   }
+  buyer.awaits_supply = false;
   // The pages at a slow or unreachable lender keep their items, and a silent one may still grant, so no other
   // tenant's items replace them.
   cover_demand(market, account, demand_pages,
                {.lenders = list_lenders(market, account, leases, offers),
                 .idle_pages = fleet_idle_pages,
                 .allows_only_idle_pages = state.leaving_pages > 0 || state.has_overdue_request || is_early});
+  if (buyer.awaits_supply && account.get_position() == old_position) return;
   buyer.has_failed = account.get_position() == old_position;
   if (!is_early) buyer.growth_bytes = growth_bytes;
   buyer.attempt_time = now;
@@ -396,6 +399,12 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
     max_page_count =
         std::max(max_page_count, spreads_pages ? spread_candidates(eligible, account.get_state(), page_count)
                                                : kUnlimitedPages);
+    if (options_.tracks_refusals && can_forgo_pages(account)) {
+      std::erase_if(eligible, [&](const LenderCandidate& other) { return refusals_.is_marginal(other, bid, market.get_time()); });
+      buyers_[account.get_state().id].awaits_supply = std::erase_if(eligible, [&](const LenderCandidate& other) {
+        return other.price <= std::min(price_limit, bid) && refusals_.is_outdated(other, account.get_state(), market.get_time());
+      }) > 0;
+    }
     const std::optional<LenderCandidate> candidate =
         selector.choose_lender(eligible, std::min(price_limit, bid), account.get_state(), random_);
     if (!candidate ||
