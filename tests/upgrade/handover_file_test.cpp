@@ -1,6 +1,7 @@
 #include "migration/handover/handover_file.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "base/system/file.h"
@@ -55,6 +56,14 @@ void expect_contents(std::string_view bytes) {
 }
 
 TEST(HandoverFileTest, ReadsWhatItHasWritten) { expect_contents(encode_handover()); }
+
+TEST(HandoverFileTest, IsClosedBeforeItsStateIsUsed) {
+  UniqueDescriptor file = create_handover_file().value();
+  const int descriptor = file.get();
+  ASSERT_TRUE(write_handover(descriptor, make_envelope(), {}));
+  EXPECT_EQ(read_handover(std::move(file)).map([&](const Handover&) { return fcntl(descriptor, F_GETFD); }),
+            -1);
+}
 
 // Never change these bytes. A field that is added later keeps its default in make_envelope.
 TEST(HandoverFileTest, ReadsFormatVersion1) {

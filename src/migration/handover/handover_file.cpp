@@ -50,7 +50,9 @@ Result<> write_handover(int descriptor, const Envelope& envelope, std::span<cons
   return {};
 }
 
-Result<Handover> read_handover(UniqueDescriptor file) {
+Result<Handover> read_handover(UniqueDescriptor owned_file) {
+  // A parameter can live until the end of the caller's expression, by when another file may have its number.
+  const UniqueDescriptor file = std::move(owned_file);
   struct stat status{};
   void* const address = fstat(file.get(), &status) != 0 ? MAP_FAILED
                                                         : mmap(nullptr, status.st_size, PROT_READ,

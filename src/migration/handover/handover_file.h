@@ -24,8 +24,8 @@ struct Handover {
 Result<UniqueDescriptor> create_handover_file();
 // Requires an empty file.
 Result<> write_handover(int descriptor, const Envelope& envelope, std::span<const std::string> parts);
-// Maps the file, and closes it. Fails if it is damaged, or has a later format version.
-Result<Handover> read_handover(UniqueDescriptor file);
+// Maps the file, and closes it before it returns. Fails if it is damaged, or has a later format version.
+Result<Handover> read_handover(UniqueDescriptor owned_file);
 // As read_handover, for a file's contents. The parts point into `bytes`.
 Result<Handover> decode_handover(std::string_view bytes);
 
