@@ -50,6 +50,42 @@ CMake allows a test program only 5 s to list its tests, and now 120 s.
 With the new rules for waiting writers, 3 of 16 fault tests timed out under TSan and load, even with 180 s. That was no fault of the tests. The writers' allowance for network waits was also charged for waits
 for a CPU, so a starved borrower evicted its items. Its remote share of hits was 0.25 to 0.68, against 0.85 in 0.3.0 with ASan on one core, and the tests wait for 0.5.
 
+## Flaky tests
+
+Two tests failed on a second machine after they had passed on the first. The search for more used three stresses on a 32-core VM at a load average of 60 to 220:
+
+| Stress | Runs | Tests that failed |
+| --- | --- | --- |
+| SIGSTOP of a random server, or a stall of the test, for 0.05 to 2 s, every 0.7 to 2 s on average | The process tests three times in the release build, and once with ASan | 3 of 617: the slow lender's status, and two of `test_wait_bounds.py` |
+| Threaded unit tests on 1 to 24 CPUs, with pauses | 18,000 runs of 259 tests | 2, and 11 whose client did not repeat a call after `EINTR` |
+| The TSan build at up to eight runnable threads for each core | Once | 2 timeouts |
+
+The same pauses showed that each upgrade closed a descriptor twice: 4 of 8 runs had an abort, a hang or another connection's reply.
+
+| Test | Cause | Now | Mutation that it fails under |
+| --- | --- | --- | --- |
+| `test_rolling_maintenance.py` | It counted every miss as a lost item. With pauses, 3,781 of a drain's 3,908 misses had the cause `unavailable`, and their refills evicted 143 items. No item was recalled or lost. | `read_timeout` is 10 s instead of 50 ms or 1 s. The bound and the count of all misses stay, and a failure prints the causes. With the same pauses, 24 of 24 drains kept 100.00%. A delay of reads below 1.7 s no longer shows here. | A move drops one segment in six: 85% and 87% kept |
+| `AcceptsAgainAfterDescriptorsRanOut` | UBSan opens a pipe for its first check of a type, on any thread | The linker wraps `accept4`, which fails three times with `EMFILE`. The test now also knows that the failures occurred. The only other test without descriptors is skipped with a sanitizer. | No accept after the backoff |
+| `ModelTest.Concurrent*` | See below | The same assertions | |
+| `test_read_deadline.py` | It accepted one overdue read after a suspicion | Repeats such a trial on a new fleet, and requires 20 | The deadline is `read_timeout` |
+| `test_status_names_a_slow_lender`, `test_a_slow_lender_shows_*` | They read 200 items until a percentile rose. If the first reads were fast, the items moved home, and no later read was remote. | They read with `mg u`, which promotes nothing | The assertions are unchanged |
+| `RetransmissionTimeoutTest.*` | Probably, reading `/proc/net/tcp` on a host with many sockets outlasted a probe, so each accepted connection had ended | `TCP_INFO` of the other end, which is in the same process | A minimum timeout of 200 ms |
+| `SilentLenderTimesOutAndRecovers` | A probe can end the suspicion before the overdue read is answered, and until then gets miss, as documented | Waits for the hit, and requires no further event | Not run |
+| Waits for a count of requests, with TSan | Each is a hidden bound on throughput. One test took 20 s at a load average of 80, and timed out after 180 s at 200. | With a sanitizer, the default timeout is multiplied by the ratio of runnable to running time of the test's processes, which is 1 on an idle machine. The release build and explicit timeouts count real time. | |
+| The history checker | It let `md I` remove an item in any outage, which needs 32,768 marked items | That transition is deleted | |
+
+The two bounds of `test_wait_bounds.py` stay. They omit waits for a CPU, but cannot tell a SIGSTOP from the blocked worker that they look for.
+
+### The model test's unreleased pages
+
+One thread with short histories reproduced it for 7 of 3,160 seeds. No page leaked: in each case, further steps released them all.
+
+- In six, a step gave the jobs' spare slots back to a waiting writer, and returned `kPolling`, at which the harness stops. A server lost one poll interval. That step now returns `kWorking`.
+  The first fix compared with the count of the latest plan, so a refused job that took the slots made maintenance spin. Only the concurrent tests showed that, and they had not been run.
+- In one, a transfer had failed before the faults ended, but was found after the test's last advance of time. So its retry delay of 20 ms never passed. The test now runs a step before that advance.
+
+With both changes, 3,999 of 3,999 seeds passed.
+
 ## Tests that 0.3.0 had weakened
 
 | Test | Now |
