@@ -248,8 +248,10 @@ void SpaceManager::advance_epoch(const SpaceSnapshot& snapshot) {
 // release of pages does at once.
 void SpaceManager::update_thread_demand(const SpaceSnapshot& snapshot, bool has_job) {
   const uint32_t thread_count =
-      std::min(1 + static_cast<uint32_t>(accountant_.get_busy_count() / kMaxThreadUtilization),
-               store_.get_job_thread_count());
+      snapshot.wait.awaits_compression && wait_queue_.has_parked_writer()
+          ? store_.get_job_thread_count()
+          : std::min(1 + static_cast<uint32_t>(accountant_.get_busy_count() / kMaxThreadUtilization),
+                     store_.get_job_thread_count());
   thread_demand_ = has_job ? thread_count : 1;
   const bool needs_slots =
       snapshot.release_count > 0 || (!has_job && jobs_.empty() && snapshot.is_writer_waiting);
