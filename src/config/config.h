@@ -104,7 +104,7 @@ struct TenantConfig {
   uint64_t max_value_bytes = kMiB;  // At most half of size_bytes.
   Duration miss_wait{};
   bool compresses_values = true;
-  bool uses_replicas = false;
+  bool uses_replicas = true;
   uint64_t max_training_bytes = 64 * kMiB;  // No key: fit_to_memory lowers it.
   std::optional<Duration> idle_timeout;
   std::optional<Duration> idle_age;              // Overrides TradingConfig::idle_age.
@@ -174,5 +174,6 @@ std::filesystem::path get_state_path(const Config& config, const std::filesystem
 Result<TradingMode> parse_trading_mode(const std::string& text);
 // True for "auto", false for "off".
 Result<bool> parse_compression(const std::string& text);
+Result<bool> parse_replicas(const std::string& text);
 
 }  // namespace memtide

@@ -222,8 +222,7 @@ class ConfigReader {
     reader.read_value("max_client_bandwidth", tenant.max_client_bandwidth,
                       restrict_range(parse_rate, "16KiB/s", "1TiB/s"));
     reader.read_value("compression", tenant.compresses_values, parse_compression);
-    reader.read_value("replicas", tenant.uses_replicas,
-                      [](const std::string& text) { return parse_auto_or_off("replicas", text); });
+    reader.read_value("replicas", tenant.uses_replicas, parse_replicas);
     read_warming(reader, tenant);
     read_unix_socket(reader, tenant);
     read_tenant_access(reader, tenant);
@@ -368,6 +367,8 @@ Result<TradingMode> parse_trading_mode(const std::string& text) {
 }
 
 Result<bool> parse_compression(const std::string& text) { return parse_auto_or_off("compression", text); }
+
+Result<bool> parse_replicas(const std::string& text) { return parse_auto_or_off("replicas", text); }
 
 Result<Config> parse_config(std::string_view text, const std::filesystem::path& path) {
   return ConfigReader(text, path).read_config();

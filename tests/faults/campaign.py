@@ -66,6 +66,8 @@ def run_campaign() -> None:
                         help="page size; values have up to 10 pages; 1024 needs 3 GiB of memory")
     parser.add_argument("--compressible", action="store_true", help="write text whose vocabulary changes every 10 s")
     parser.add_argument("--miss-wait", default="0s", help="miss_wait of the first tenant")
+    parser.add_argument("--idle-seconds", type=float, default=0,
+                        help="the clients pause before each round; 3 lets the tenants make replicas")
     arguments = parser.parse_args()
     generator = random.Random(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="memtide-campaign-"))
@@ -81,6 +83,8 @@ def run_campaign() -> None:
             counts = history.get_window().counts
             deadline = time.monotonic() + 60 * arguments.minutes
             while not recovery_seconds or (time.monotonic() < deadline and not counts["violations"]):
+                with history.pause_clients():
+                    time.sleep(arguments.idle_seconds)
                 recovery_seconds.append(run_round(fleet, history, generator, arguments.lease_term))
                 counts = history.get_window().counts
                 print(f"    exact after {recovery_seconds[-1]:.2f} s; {counts['operations']:,} operations")

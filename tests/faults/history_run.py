@@ -2,10 +2,13 @@
 
 import json
 import math
+import signal
 import subprocess
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -70,6 +73,15 @@ class HistoryRun:
             counts = self.get_window().counts
             assert counts["server_errors"] == 0, f"{counts['server_errors']} requests were answered with SERVER_ERROR"
             assert counts["reply_timeouts"] == 0, f"{counts['reply_timeouts']} batches got no reply within the timeout"
+
+    @contextmanager
+    def pause_clients(self) -> Iterator[None]:
+        """Gives the servers spare CPU, which replication needs."""
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._process.send_signal(signal.SIGCONT)
 
     def get_window(self, start_time: float = 0, end_time: float = math.inf) -> Window:
         """Sums the intervals that end after `start_time` and no later than `end_time`."""

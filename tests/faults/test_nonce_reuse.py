@@ -1,4 +1,4 @@
-"""No key and nonce encrypt two plaintexts, under racing clients, flushes, repeated uploads, moves and upgrades."""
+"""No key and nonce encrypt two plaintexts, under racing clients, flushes, repeated uploads, moves, replicas and upgrades."""
 
 import re
 import time
@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from faults.fault_fleet import find_busiest_lender
 from faults.racing_fleet import RacingFleet
 from support.processes import BINARY_DIRECTORY, is_sanitizer_build, wait_until
 from upgrade.interrupted_upgrades import try_upgrade
@@ -33,6 +34,13 @@ def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
             fleet.lenders[0].run_command("drain", "--force", "--notice", "2s")
             fleet.lenders[0].run_command("drain", "--undo")
             wait_until(lambda: history.get_window().counts["flushes"] > 0, "a flush")
+            history.wait_for_count("server_memtide_remote_hits", 2000)
+        # The later writes reuse both kinds of slots, also after their promotion.
+        with fleet.start_clients(preload=True, clients=1, keys=5000) as history:
+            history.wait_for_count("server_memtide_remote_hits", 200)
+            with history.pause_clients():
+                wait_until(lambda: fleet.borrowers[1].get_metric("tenant_replicated_bytes_total", "carts"), "replicas")
+            find_busiest_lender(fleet.lenders).run_command("recall")
             history.wait_for_count("server_memtide_remote_hits", 2000)
         encryption_count = 0
         for borrower in fleet.borrowers:

@@ -33,7 +33,7 @@ def partition_servers(*servers):
 @pytest.mark.own_network
 @pytest.mark.parametrize("outage", ["partition", "lender_unreachable", "lender_paused", "borrower_paused"])
 def test_outage_shorter_than_the_term_loses_nothing(fleet, outage):
-    tenant = RemoteTenant(fleet)
+    tenant = RemoteTenant(fleet, replicas="off")  # A replica would hide the loss of a page.
     client = tenant.server.connect(tenant.name)
     # On a busy machine the cache outruns its uploads and evicts some of the items, which is no fault of the outage.
     items = wait_until(lambda: len(hits := client.get_many(tenant.store_remote_items())) >= 500 and hits, "500 items")

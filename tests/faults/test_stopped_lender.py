@@ -22,7 +22,8 @@ def wait_for_uploads(lenders, byte_count):
 def test_uploads_and_remote_hits_continue_at_the_other_lenders(tmp_path):
     """The lease has the longest term, so the stopped lender keeps its pages meanwhile."""
     with FaultFleet(tmp_path, PAGE_BYTES, read_timeout="200ms", lease_term="20s") as fleet:
-        borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 32, 32), worker_threads=1)
+        # The writes of replicas would count as uploads.
+        borrower = fleet.add_proxied_server(fleet.make_tenant("carts", 32, 32) | {"replicas": "off"}, worker_threads=1)
         lenders = [fleet.add_proxied_server(fleet.make_tenant("idle", 16 + LENDABLE_PAGES, 16))
                    for _ in range(LENDER_COUNT)]
         fleet.start()

@@ -47,16 +47,21 @@ TEST(ReplicaCensusTest, CandidatesAreOrderedByValueAndOutliveTheirCopying) {
     segments[id].handle.id = id;
     segments[id].deadline = id;
   }
-  segments[0].read_weight = 100;  // But the next to be evicted.
+  segments[0].read_weight = 100;
   segments[1].read_weight = 10;
   segments[4].has_replica = true;
   segments[5].live_share = 0.4;
   segments[6].is_leaving = true;
   segments[7].is_remote = false;
-  std::vector<SegmentId> ids;
-  for (const SegmentCopies& segment : select_candidates(segments, 1)) ids.push_back(segment.handle.id);
-  EXPECT_THAT(ids, ElementsAre(1, 3, 2, 7));
-  EXPECT_TRUE(select_candidates(segments, 100).empty());
+  const auto select_ids = [&](size_t expiring_count, bool is_evicting) {
+    std::vector<SegmentId> ids;
+    for (const SegmentCopies& segment : select_candidates(segments, expiring_count, is_evicting))
+      ids.push_back(segment.handle.id);
+    return ids;
+  };
+  EXPECT_THAT(select_ids(1, /*is_evicting=*/true), ElementsAre(1, 5, 3, 2, 7));
+  EXPECT_THAT(select_ids(1, /*is_evicting=*/false), ElementsAre(0, 1, 3, 2, 7));
+  EXPECT_THAT(select_ids(100, /*is_evicting=*/false), ElementsAre());
 }
 
 TEST(ReplicaCensusTest, AnUnusedPageServesOnlyOtherRacks) {

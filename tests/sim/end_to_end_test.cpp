@@ -56,6 +56,7 @@ class EndToEndTest : public testing::TestWithParam<uint64_t> {
     bench::Workload workload = bench::load_workload(path, {.seed = GetParam()}).value();
     workload.link = link;
     workload.pauses = pauses_;
+    workload.uses_replicas = uses_replicas_;
     options.seed = GetParam();
     SimulationResult result = run_simulation(workload, options);
     for (const TenantOutcome& tenant : result.tenants) EXPECT_EQ(tenant.wrong_values, 0) << tenant.name;
@@ -79,6 +80,7 @@ class EndToEndTest : public testing::TestWithParam<uint64_t> {
   }
 
   std::optional<bench::HostPauses> pauses_;
+  bool uses_replicas_ = true;
   uint32_t affected_server_ = 0;
   uint32_t affected_page_count_ = 0;
 };
@@ -180,6 +182,7 @@ TEST_P(EndToEndTest, AnOwnersBurstGetsItsLentPagesBack) {
 }
 
 TEST_P(EndToEndTest, ALenderThatStopsWithinItsLeaseCostsOnlyMisses) {
+  uses_replicas_ = false;
   const TenantOutcome sessions =
       run_sessions_with_fault({.kind = Fault::Kind::kStop, .start = 8s, .duration = 2s})
           .get_tenant("sessions");
@@ -190,6 +193,7 @@ TEST_P(EndToEndTest, ALenderThatStopsWithinItsLeaseCostsOnlyMisses) {
 }
 
 TEST_P(EndToEndTest, ALenderThatStaysStoppedTakesOnlyItsOwnItems) {
+  uses_replicas_ = false;
   constexpr uint64_t kItemsPerPage = 128 * kKiB / (2 * kKiB);
   const TenantOutcome sessions =
       run_sessions_with_fault({.kind = Fault::Kind::kStop, .start = 6s, .duration = 20s})
@@ -199,6 +203,32 @@ TEST_P(EndToEndTest, ALenderThatStaysStoppedTakesOnlyItsOwnItems) {
   EXPECT_LE(sessions.lost_items, affected_page_count_ * kItemsPerPage);
   EXPECT_EQ(sessions.counters[Counter::kEvictedItems], 0);
   EXPECT_EQ(sessions.usage.item_count, sessions.audited_items - sessions.lost_items);
+}
+
+TEST_P(EndToEndTest, ADrainPromotesReplicas) {
+  const SimulationResult result =
+      run_sessions_with_fault({.kind = Fault::Kind::kDrain, .start = 10s, .duration = 5s});
+  uint64_t promoted_count = 0;
+  for (const StatusSnapshot& server : result.servers) promoted_count += server.counters.promoted_pages;
+  EXPECT_GT(promoted_count, affected_page_count_ / 2);
+  EXPECT_EQ(result.servers[affected_server_].lent_pages, 0);
+  expect_no_loss(result.get_tenant("sessions"), 13'000);
+  EXPECT_EQ(result.get_tenant("sessions").sum_phases().misses, 0);
+}
+
+// The lender stops for 20 ms in every 100.
+TEST_P(EndToEndTest, ReadsAvoidALenderThatPauses) {
+  const auto measure_p99 = [&](bool uses_replicas) {
+    uses_replicas_ = uses_replicas;
+    SimulationOptions options;
+    for (Duration start = 8s; start < 15s; start += 100ms)
+      options.faults.push_back({Fault::Kind::kStop, affected_server_, start, 20ms});
+    return get_p99_milliseconds(run_workload("sessions", kDefaultLink, options).get_tenant("sessions"));
+  };
+  const double usual_p99 =
+      get_p99_milliseconds(run_sessions_with_fault({.start = 8s}).get_tenant("sessions"));
+  EXPECT_LT(measure_p99(true), 2 * usual_p99);
+  EXPECT_GT(measure_p99(false), 10 * usual_p99);
 }
 
 TEST_P(EndToEndTest, ALoaderWaitsOnlyOnceWhenAllLendersStop) {
@@ -211,6 +241,7 @@ TEST_P(EndToEndTest, ALoaderWaitsOnlyOnceWhenAllLendersStop) {
 }
 
 TEST_P(EndToEndTest, ADrainMovesEveryItem) {
+  uses_replicas_ = false;
   const SimulationResult result =
       run_sessions_with_fault({.kind = Fault::Kind::kDrain, .start = 7s, .duration = 5s});
   const TenantOutcome& sessions = result.get_tenant("sessions");

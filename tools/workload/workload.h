@@ -132,6 +132,7 @@ struct Workload {
   uint32_t page_bytes = kMiB;
   uint32_t worker_threads = 1;
   bool compresses_values = true;
+  bool uses_replicas = true;
   Duration injected_latency{};
   Duration idle_age = kDefaultIdleAge;
   bool is_concurrent = false;

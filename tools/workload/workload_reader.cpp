@@ -38,8 +38,8 @@ class WorkloadReader {
   Result<Workload> read_workload() {
     TableReader root(file_, file_.get_root(), "the top level",
                      {"description", "purpose", "seed", "servers", "page_size", "worker_threads",
-                      "compression", "injected_latency", "idle_age", "execution", "measure_from", "database",
-                      "link", "pause", "phase", "tenant"});
+                      "compression", "replicas", "injected_latency", "idle_age", "execution", "measure_from",
+                      "database", "link", "pause", "phase", "tenant"});
     root.require_keys({"servers", "phase", "tenant"});
     root.read_value("description", workload_.description, parse_text);
     root.read_value("purpose", workload_.purpose, parse_text);
@@ -48,6 +48,7 @@ class WorkloadReader {
     root.read_value("servers", workload_.server_count, make_count_parser("1", "10000"));
     root.read_value("page_size", workload_.page_bytes, parse_page_size);
     root.read_value("compression", workload_.compresses_values, parse_compression);
+    root.read_value("replicas", workload_.uses_replicas, parse_replicas);
     root.read_value("worker_threads", workload_.worker_threads, make_count_parser("1", "256"));
     root.read_value("injected_latency", workload_.injected_latency,
                     restrict_range(parse_duration, "0", "1s"));

@@ -8,8 +8,6 @@ namespace {
 
 // In reads, for a segment without garbage.
 constexpr double kUnreadWeight = 1e-6;
-// A segment with less is compacted even if no space is needed.
-constexpr float kMinLiveShare = 0.5;
 
 double get_weight(const SegmentCopies& segment) {
   return segment.is_remote ? segment.read_weight + (kUnreadWeight * segment.live_share) : 0;
@@ -42,16 +40,16 @@ SurvivalShares compute_survival_shares(std::span<const SegmentCopies> segments, 
   return {get_share(max_lender_weight), get_share(max_rack_weight)};
 }
 
-std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count) {
+std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count,
+                                             bool is_evicting) {
   if (expiring_count >= segments.size()) return {};
   const auto first_lasting = segments.begin() + static_cast<ptrdiff_t>(expiring_count);
-  std::ranges::nth_element(segments, first_lasting, {}, [](const SegmentCopies& segment) {
-    return std::pair(segment.deadline, segment.handle.sequence);
+  std::ranges::nth_element(segments, first_lasting, {}, [&](const SegmentCopies& segment) {
+    return std::tuple(is_evicting ? 0 : segment.live_share, segment.deadline, segment.handle.sequence);
   });
   segments.erase(segments.begin(), first_lasting);
-  std::erase_if(segments, [](const SegmentCopies& segment) {
-    return segment.has_replica || segment.is_leaving || segment.live_share < kMinLiveShare;
-  });
+  std::erase_if(segments,
+                [](const SegmentCopies& segment) { return segment.has_replica || segment.is_leaving; });
   // A clean segment loses nothing yet, and one read in a second says little.
   std::ranges::sort(segments, std::greater<>(), [](const SegmentCopies& segment) {
     return std::tuple(segment.is_remote, static_cast<uint32_t>(segment.read_weight), segment.deadline,

@@ -23,9 +23,11 @@ struct SurvivalShares {
 // remote item is read. `lenders` has the lender of each copy.
 SurvivalShares compute_survival_shares(std::span<const SegmentCopies> segments, const LenderTable& lenders);
 
-// The segments that lack a replica and are worth one, the most valuable first. The `expiring_count` segments
-// with the earliest deadlines are about to be freed, and are left out.
-std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count);
+// The segments that lack a replica and are worth one, the most valuable first. `expiring_count` segments are
+// about to be freed, and are left out: those with the earliest deadlines if the tenant `is_evicting`, and
+// otherwise those with the most garbage.
+std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count,
+                                             bool is_evicting);
 
 // Assigns unused replica pages to the pages that need a mirror, outside their lender's rack. It subtracts the
 // pairs from both tables, which are by lender. `lenders` has all of those.

@@ -33,7 +33,7 @@ MaintenanceStatus Replicator::run_step(TimePoint now, const RemoteStatus& remote
   const bool can_copy = now >= resume_time_.load();
   // Under max_bandwidth, a second write would delay the next upload.
   tier_.set_replicates_uploads(can_copy && has_lasting_uploads_ && !remote.is_throttled);
-  if (continue_census(now, remote)) return MaintenanceStatus::kWorking;
+  if (continue_census(now, remote, load.is_evicting)) return MaintenanceStatus::kWorking;
   if (std::exchange(added_page_count_, remote.added_replica_page_count) != remote.added_replica_page_count)
     next_candidate_ = 0;
   // A failure usually means that pages have been revoked, and the notice is on its way.
@@ -101,7 +101,7 @@ bool Replicator::has_spare_capacity(TimePoint now, const RemoteStatus& remote, c
          options_.replication_budget->has_spare_cpu(now);
 }
 
-bool Replicator::continue_census(TimePoint now, const RemoteStatus& remote) {
+bool Replicator::continue_census(TimePoint now, const RemoteStatus& remote, bool is_evicting) {
   if (next_id_ == 0) {
     if (now < census_time_ + kCensusInterval) return false;
     census_time_ = now;
@@ -111,11 +111,11 @@ bool Replicator::continue_census(TimePoint now, const RemoteStatus& remote) {
   tier_.describe_copies(std::exchange(next_id_, end_id), end_id, now, segments_, lenders_);
   if (end_id < log_.get_end_id()) return true;
   next_id_ = 0;
-  finish_census(now, remote);
+  finish_census(now, remote, is_evicting);
   return false;
 }
 
-void Replicator::finish_census(TimePoint now, const RemoteStatus& remote) {
+void Replicator::finish_census(TimePoint now, const RemoteStatus& remote, bool is_evicting) {
   Census census{.lenders = std::exchange(lenders_, {})};
   census.survival_shares = compute_survival_shares(segments_, census.lenders);
   free_rate_ = std::lerp(free_rate_, static_cast<double>(remote.freed_count - counted_.freed_count),
@@ -133,17 +133,19 @@ void Replicator::finish_census(TimePoint now, const RemoteStatus& remote) {
   }
   candidates_ = {};
   next_candidate_ = 0;
-  for (const SegmentCopies& segment : select_candidates(std::exchange(segments_, {}), expiring_count)) {
+  for (const SegmentCopies& segment :
+       select_candidates(std::exchange(segments_, {}), expiring_count, is_evicting)) {
     add_page(segment);
     candidates_.push_back(segment.handle);
   }
-  // A growing tenant gets the mirrors of its next uploads in advance, which saves reading those back.
-  const uint64_t growth_count = subtract_saturating(remote.uploaded_count - counted_.uploaded_count,
-                                                    remote.freed_count - counted_.freed_count);
-  const uint64_t next_page_count =
-      std::min<uint64_t>(growth_count, remote.free_slot_count) / geometry_.slots_per_page;
+  // The mirrors of the next uploads are leased in advance, which saves reading those back.
+  const double next_slot_count =
+      has_lasting_uploads_ ? static_cast<double>(std::min<uint64_t>(
+                                 remote.uploaded_count - counted_.uploaded_count, remote.free_slot_count))
+                           : 0;
   for (auto& [lender, count] : census.target_counts)
-    count += has_lasting_uploads_ ? next_page_count / census.target_counts.size() : 0;
+    count += static_cast<uint32_t>(std::ceil(
+        next_slot_count / static_cast<double>(geometry_.slots_per_page * census.target_counts.size())));
   counted_ = remote;
 
   return_surplus_pages(census, now);

@@ -20,6 +20,7 @@ class Replicator {
   // What the tenant's own maintenance is doing.
   struct Load {
     bool is_short_of_space = false;  // A writer or an owner waits.
+    bool is_evicting = false;
     bool has_staged_segments = false;
     bool has_spare_slots = false;  // For first copies, beyond their reserve.
   };
@@ -48,8 +49,8 @@ class Replicator {
                                  TimePoint now);
   bool has_spare_capacity(TimePoint now, const RemoteStatus& remote, const Load& load) const;
   // Returns true while the census continues.
-  bool continue_census(TimePoint now, const RemoteStatus& remote);
-  void finish_census(TimePoint now, const RemoteStatus& remote);
+  bool continue_census(TimePoint now, const RemoteStatus& remote, bool is_evicting);
+  void finish_census(TimePoint now, const RemoteStatus& remote, bool is_evicting);
   void return_surplus_pages(const Census& census, TimePoint now);
   // Returns true if a further step can start more.
   bool start_copies(TimePoint now, const Load& load);

@@ -127,6 +127,7 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
                     replicator_.run_step(
                         now_, remote,
                         {.is_short_of_space = snapshot.is_writer_waiting || wait_decision_.has_waiting_owner,
+                         .is_evicting = snapshot.is_evicting,
                          .has_staged_segments = snapshot.staged_count > 0,
                          .has_spare_slots = snapshot.get_remote_surplus() >
                                             snapshot.remote_reserve_count + remote.releasing_slot_count}));

@@ -97,6 +97,7 @@ std::vector<Config> make_server_configs(const Workload& workload, TradingMode mo
                                                     .floor_bytes = tenant.floor_bytes,
                                                     .weight = tenant.weight});
     configs[tenant.server_index].tenants.back().compresses_values = workload.compresses_values;
+    configs[tenant.server_index].tenants.back().uses_replicas = workload.uses_replicas;
     configs[tenant.server_index].tenants.back().max_value_bytes =
         std::min(std::max<uint64_t>(kMiB, get_max_value_bytes(tenant)), tenant.size_bytes / 2);
   }

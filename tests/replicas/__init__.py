@@ -1,0 +1,1 @@
+"""Process tests and benchmarks of replicas."""
