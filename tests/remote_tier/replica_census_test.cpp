@@ -50,7 +50,6 @@ TEST(ReplicaCensusTest, CandidatesAreOrderedByValueAndOutliveTheirCopying) {
   segments[0].read_weight = 100;
   segments[1].read_weight = 10;
   segments[4].has_replica = true;
-  segments[5].live_share = 0.4;
   segments[6].is_leaving = true;
   segments[7].is_remote = false;
   const auto select_ids = [&](size_t expiring_count, bool is_evicting) {
@@ -60,7 +59,7 @@ TEST(ReplicaCensusTest, CandidatesAreOrderedByValueAndOutliveTheirCopying) {
     return ids;
   };
   EXPECT_THAT(select_ids(1, /*is_evicting=*/true), ElementsAre(1, 5, 3, 2, 7));
-  EXPECT_THAT(select_ids(1, /*is_evicting=*/false), ElementsAre(0, 1, 3, 2, 7));
+  EXPECT_THAT(select_ids(1, /*is_evicting=*/false), ElementsAre(0, 1, 5, 3, 2, 7));
   EXPECT_THAT(select_ids(100, /*is_evicting=*/false), ElementsAre());
 }
 

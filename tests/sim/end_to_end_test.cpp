@@ -205,6 +205,30 @@ TEST_P(EndToEndTest, ALenderThatStaysStoppedTakesOnlyItsOwnItems) {
   EXPECT_EQ(sessions.usage.item_count, sessions.audited_items - sessions.lost_items);
 }
 
+TEST_P(EndToEndTest, WithReplicasAStoppedLenderCostsNoHitAndNoItem) {
+  const TenantOutcome sessions =
+      run_sessions_with_fault({.kind = Fault::Kind::kStop, .start = 10s, .duration = 20s})
+          .get_tenant("sessions");
+  expect_no_loss(sessions, 13'000);
+  EXPECT_EQ(sessions.sum_phases().misses, 0);
+  EXPECT_LT(get_p99_milliseconds(sessions), 2);
+}
+
+// On the slow link, any change of timing moves a run's misses by up to 3%, in either direction.
+TEST_P(EndToEndTest, ReplicasCostNoHitsOnFastOrSlowLinks) {
+  for (const auto& [link, max_ratio] :
+       {std::pair(kDefaultLink, 1.01), std::pair(make_jittery_link(40), 1.05)}) {
+    const auto count_misses = [&](const bench::Link& run_link, bool uses_replicas) {
+      uses_replicas_ = uses_replicas;
+      double miss_count = 0;
+      for (const TenantOutcome& tenant : run_workload("surge", run_link).tenants)
+        miss_count += static_cast<double>(tenant.sum_phases().misses);
+      return miss_count;
+    };
+    EXPECT_LT(count_misses(link, true), max_ratio * count_misses(link, false));
+  }
+}
+
 TEST_P(EndToEndTest, ADrainPromotesReplicas) {
   const SimulationResult result =
       run_sessions_with_fault({.kind = Fault::Kind::kDrain, .start = 10s, .duration = 5s});

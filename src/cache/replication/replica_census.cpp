@@ -43,9 +43,9 @@ SurvivalShares compute_survival_shares(std::span<const SegmentCopies> segments, 
 std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count,
                                              bool is_evicting) {
   if (expiring_count >= segments.size()) return {};
-  const auto first_lasting = segments.begin() + static_cast<ptrdiff_t>(expiring_count);
-  std::ranges::nth_element(segments, first_lasting, {}, [&](const SegmentCopies& segment) {
-    return std::tuple(is_evicting ? 0 : segment.live_share, segment.deadline, segment.handle.sequence);
+  const auto first_lasting = segments.begin() + static_cast<ptrdiff_t>(is_evicting ? expiring_count : 0);
+  std::ranges::nth_element(segments, first_lasting, {}, [](const SegmentCopies& segment) {
+    return std::pair(segment.deadline, segment.handle.sequence);
   });
   segments.erase(segments.begin(), first_lasting);
   std::erase_if(segments,

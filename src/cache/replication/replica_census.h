@@ -24,8 +24,8 @@ struct SurvivalShares {
 SurvivalShares compute_survival_shares(std::span<const SegmentCopies> segments, const LenderTable& lenders);
 
 // The segments that lack a replica and are worth one, the most valuable first. `expiring_count` segments are
-// about to be freed, and are left out: those with the earliest deadlines if the tenant `is_evicting`, and
-// otherwise those with the most garbage.
+// about to be freed. If the tenant `is_evicting`, those with the earliest deadlines are left out. Otherwise
+// compaction frees them and their items live on, so they are left out only if they are all.
 std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count,
                                              bool is_evicting);
 
