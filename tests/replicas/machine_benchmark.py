@@ -17,8 +17,8 @@ from support.processes import wait_until
 
 MACHINES_PER_RACK = 4
 PEER_PORT = 7400
-VALUE_BYTES = 2000
-KEY_COUNT = 1_200_000  # 2.3 GiB, in a tenant of 1 GiB.
+VALUE_BYTES = 4000
+KEY_COUNT = 600_000  # 2.3 GiB, in a tenant of 1 GiB. They are loaded at --rate.
 FAULT_SECONDS = 15  # Leases expire after 8 s.
 
 
@@ -70,7 +70,7 @@ def run_machine() -> None:
         wait_until(lambda: server.get_status()["member_count"] == len(arguments.hosts), "all members")
         if arguments.index % 2 == 0:
             time.sleep(3)  # For the lenders' offers.
-            server.run_command("reserve", TENANT, "2700MiB", "--for", "1h")
+            server.run_command("reserve", "--node", server.name, TENANT, "2700MiB", "--for", "1h")
             if not is_victim:
                 measure_borrower(server, arguments)
         sleep_until(arguments.fault_at)
