@@ -21,10 +21,23 @@ The last row is the method to use: its loads cost what they cost today. The obvi
 
 ## Decision
 
-The arena stays anonymous until the handover exists, since a `memfd` alone gains nothing and has these costs, which the handover must meet:
+The arena is a `memfd`, populated by the last method. Measured on a tenant of 4 GiB with 20 million keys, two workers and uniform requests. One binary ran with both
+backings at once, and took the load in turns: 18 pairs of 0.3 s, on three pairs of processes. All of the pool was in huge pages, also after an upgrade.
 
-- `RLIMIT_FSIZE` limits a `memfd`, and a server runs under `ulimit -f 0` today (`tests/server/test_system_limits.py`).
-- `MADV_COLLAPSE` needs Linux 6.1. Without it a load costs 1.7 times as much, and khugepaged never repairs a collapse that failed.
-- Discarding a page needs `MADV_REMOVE`, since `MADV_DONTNEED` frees no shared memory.
-- The pool moves from `RssAnon` to `RssShmem`. `Server.get_resident_bytes` in the tests and the probes of `memtide-bench` would stop counting it, so their upper
-  bounds could no longer fail.
+| Requests | `memfd` over anonymous memory, with the standard error | Worst pair |
+| --- | --- | --- |
+| Multi-gets of 32 | 1.024 ± 0.016 | 0.90 |
+| Single gets | 1.002 ± 0.014 | 0.92 |
+| 16 pipelined sets | 0.998 ± 0.018 | 0.91 |
+
+A first attempt started one server after the other. Its runs differed by up to 20% for the same backing, which says nothing about 3%.
+
+| Cost of a `memfd` | Answer |
+| --- | --- |
+| `RLIMIT_FSIZE` limits it | Under a lower limit the arena is anonymous, and an upgrade is refused |
+| `MADV_COLLAPSE` needs Linux 6.1, and fails while a request faults a page of its range in | It is tried 16 times. Without it a load costs 1.7 times as much. Each upgrade collapses the pool again. |
+| `MADV_DONTNEED` frees no shared memory | `MADV_REMOVE`. The test reads the file's size in blocks, since the resident size falls either way. |
+| The pool moves from `RssAnon` to `RssShmem` | The tests and `memtide-bench` add the two |
+
+Discarded pages of a `memfd` are not marked `MADV_NOHUGEPAGE`, so a pool that grows again gets huge pages again. Only with `shmem_enabled = always` or `within_size`
+could khugepaged refill a discarded page that shares 2 MiB with a used one. That was not tested.

@@ -1,4 +1,4 @@
 memtide_add_test(manifest SOURCES format_version_test.cpp page_arena_test.cpp tenant_manifest_test.cpp
   DEPENDS memtide_sim memtide_sim_cache)
 target_compile_definitions(manifest_test PRIVATE MEMTIDE_STATE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
-memtide_add_fuzzer(manifest SOURCES manifest_fuzzer.cpp DEPENDS memtide_sim memtide_sim_cache)
+memtide_add_fuzzer(manifest SOURCES manifest_fuzzer.cpp RUNS 2000 DEPENDS memtide_sim memtide_sim_cache)

@@ -162,6 +162,8 @@ TEST(TenantManifestTest, ADamagedIncompleteOrLaterManifestIsRefusedWithItsCause)
     EXPECT_THAT(get_error(parts), HasSubstr("checksum"));
     parts[index] = append_state_trailer(std::string(verify_state_trailer(manifest[index])), 1000);
     EXPECT_THAT(get_error(parts), HasSubstr("format version 1000"));
+    parts[index] = append_state_trailer("");
+    EXPECT_TRUE(index == 1 || !get_error(parts).empty()) << index;  // The estimator can start anew.
   }
   EXPECT_THAT(get_error({manifest.begin(), manifest.end() - 1}), HasSubstr("parts for"));
   EXPECT_THAT(get_error(CacheHarness({.local_pages = 32}).save_manifest()), HasSubstr("is for 32 pages"));

@@ -44,8 +44,12 @@ class StableTable {
     visit.run_if_reading([&] {
       for (uint32_t index = first; index < end; index += kBlockSize) get_block(index) = new Block;
     });
-    visit(
-        visit.index_elements(end - first, [&](size_t index) -> Element& { return (*this)[first + index]; }));
+    uint32_t visited_count = 0;
+    visit(visit.index_elements(end - first, [&](size_t index) -> Element& {
+      ++visited_count;
+      return (*this)[first + index];
+    }));
+    require_state(visited_count == end - first, "the elements from {} on are missing", first);
   }
 
  private:

@@ -181,7 +181,13 @@ class ItemStore {
   void visit_chains(auto& visit, ChainId first_id, ChainId end_id) {
     std::vector<ChainId> unindexed_ids;
     visit.run_if_writing([&] { unindexed_ids = list_unindexed_chains(first_id, end_id); });
-    visit([&](auto& table) { chains_.get_table().visit_range(table, first_id, end_id); }, unindexed_ids);
+    bool has_table = false;
+    const auto visit_table = [&](auto& table) {
+      chains_.get_table().visit_range(table, first_id, end_id);
+      has_table = true;
+    };
+    visit(visit_table, unindexed_ids);
+    require_state(has_table, "the chains from {} on are missing", first_id);
     visit.run_if_reading([&] { restore_chains(first_id, end_id, unindexed_ids); });
   }
   void release_restored_chains();
