@@ -1,4 +1,4 @@
-"""No key and nonce encrypt two plaintexts, under racing clients, flushes, repeated uploads, moves, replicas and upgrades."""
+"""No key and nonce encrypt two plaintexts, under racing clients, flushes, uploads, moves, replicas and upgrades."""
 
 import re
 import time
