@@ -86,7 +86,7 @@ struct BorrowedLease {
   // too, and have no deadline.
   uint32_t pending_recall_pages = 0;
   TimePoint last_grant_time;
-  Supply lender_supply;  // From the latest renewal.
+  Supply lender_supply;   // From the latest renewal.
   TimePoint supply_time;  // When that arrived.
 };
 

@@ -101,13 +101,16 @@ bool RefusalHistory::allows_request(const LenderCandidate& candidate, TimePoint 
 
 bool RefusalHistory::is_marginal(const LenderCandidate& candidate, const Price& bid, TimePoint now) const {
   if (now >= refusal_time_ + kScarcityDuration) return false;
-  return candidate.price.is_idle() ? is_transient(candidate.idle_pages) : bid.hits_per_second < kMinBidFactor * candidate.price.hits_per_second;
+  return candidate.price.is_idle() ? is_transient(candidate.idle_pages)
+                                   : bid.hits_per_second < kMinBidFactor * candidate.price.hits_per_second;
 }
 
-bool RefusalHistory::is_outdated(const LenderCandidate& candidate, const TenantState& tenant, TimePoint now) const {
+bool RefusalHistory::is_outdated(const LenderCandidate& candidate, const TenantState& tenant,
+                                 TimePoint now) const {
   if (now >= refusal_time_ + kScarcityDuration) return false;
   return (now > candidate.supply_time + kMaxSupplyAge && !has_ample_pages(candidate, tenant)) ||
-         std::ranges::any_of(offered_pages_, [&](const auto& request) { return request.first.second == candidate.lender; });
+         std::ranges::any_of(offered_pages_,
+                             [&](const auto& request) { return request.first.second == candidate.lender; });
 }
 
 bool RefusalHistory::is_exceptional(uint32_t idle_pages) const {

@@ -24,7 +24,9 @@ bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant
   return candidate.lease_pages > std::max(tenant.settings.size_pages, tenant.remote_pages / 2);
 }
 
-uint32_t get_lot_pages(const TenantState& tenant) { return std::max(kMinLotPages, tenant.settings.size_pages / kLotsPerSize); }
+uint32_t get_lot_pages(const TenantState& tenant) {
+  return std::max(kMinLotPages, tenant.settings.size_pages / kLotsPerSize);
+}
 
 }  // namespace
 
@@ -37,14 +39,19 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
            now > entry.second.quote_end_time + (kLeadTime * (1U << kMaxBackoffDoublings));
   });
   std::vector<LenderCandidate> candidates;
-  const auto add_candidate = [&](Incarnation lender, const Supply& supply, TimePoint supply_time, uint32_t lease_pages) {
+  const auto add_candidate = [&](Incarnation lender, const Supply& supply, TimePoint supply_time,
+                                 uint32_t lease_pages) {
     Price price = get_supply_price(supply).amortize_cost(demand_seconds);
     if (const auto found = contacts_.find(lender);
         found != contacts_.end() && now < found->second.quote_end_time) {
       price = std::max(price, found->second.quoted_price);
     }
     if (price != kUnavailablePrice)
-      candidates.push_back({.lender = lender, .price = price, .idle_pages = price.is_idle() ? supply.idle_pages : 0, .lease_pages = lease_pages, .supply_time = supply_time});
+      candidates.push_back({.lender = lender,
+                            .price = price,
+                            .idle_pages = price.is_idle() ? supply.idle_pages : 0,
+                            .lease_pages = lease_pages,
+                            .supply_time = supply_time});
   };
 
   std::vector<Incarnation> current_lenders;
@@ -53,7 +60,8 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
     if (lease.tenant != tenant) continue;
     current_lenders.push_back(lease.lender);
     lender_count += lease.page_count > 0 ? 1 : 0;
-    if (lease.pending_recall_pages == 0) add_candidate(lease.lender, lease.lender_supply, lease.supply_time, lease.page_count);
+    if (lease.pending_recall_pages == 0)
+      add_candidate(lease.lender, lease.lender_supply, lease.supply_time, lease.page_count);
   }
   const auto is_new = [&](Incarnation lender) {
     return std::ranges::find(current_lenders, lender) == current_lenders.end();
@@ -133,16 +141,16 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   contact.quote_end_time = now + to_duration(to_seconds(kLeadTime) * jitter * (1U << contact.refusal_count));
 }
 
-bool has_ample_pages(const LenderCandidate& candidate, const TenantState& tenant) { return candidate.idle_pages >= 2 * get_lot_pages(tenant); }
+bool has_ample_pages(const LenderCandidate& candidate, const TenantState& tenant) {
+  return candidate.idle_pages >= 2 * get_lot_pages(tenant);
+}
 
 uint32_t spread_candidates(std::vector<LenderCandidate>& candidates, const TenantState& tenant,
                            uint32_t page_count) {
   const uint32_t lot_pages = get_lot_pages(tenant);
   const uint32_t share_pages =
       std::max(lot_pages, (tenant.remote_pages + tenant.requested_pages + page_count) / kSpreadCount);
-  const auto is_ample = [&](const LenderCandidate& candidate) {
-    return has_ample_pages(candidate, tenant);
-  };
+  const auto is_ample = [&](const LenderCandidate& candidate) { return has_ample_pages(candidate, tenant); };
   const auto ample_count = static_cast<uint32_t>(std::ranges::count_if(candidates, is_ample));
   if (ample_count == 0) return kUnlimitedPages;
   for (const auto held_pages : {&LenderCandidate::rack_pages, &LenderCandidate::lease_pages}) {

@@ -25,7 +25,7 @@ struct LenderCandidate {
   uint32_t lease_pages = 0;  // That the tenant holds there.
   RackId rack = 0;
   uint32_t rack_pages = 0;  // That it holds in that rack.
-  TimePoint supply_time;  // When the lender stated its supply.
+  TimePoint supply_time;    // When the lender stated its supply.
 };
 
 class LenderSelector {

@@ -111,7 +111,7 @@ class UtilityMarketPolicy final : public MarketPolicy {
     double growth_bytes = 0;
     TimePoint attempt_time;
     TimePoint next_replica_time;
-    bool awaits_supply = false;  // It has passed over a lender whose stated supply was outdated.
+    bool awaits_supply = false;     // It has passed over a lender whose stated supply was outdated.
     TimePoint next_promotion_time;  // After a refusal.
   };
 
@@ -400,10 +400,14 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
         std::max(max_page_count, spreads_pages ? spread_candidates(eligible, account.get_state(), page_count)
                                                : kUnlimitedPages);
     if (options_.tracks_refusals && can_forgo_pages(account)) {
-      std::erase_if(eligible, [&](const LenderCandidate& other) { return refusals_.is_marginal(other, bid, market.get_time()); });
-      buyers_[account.get_state().id].awaits_supply = std::erase_if(eligible, [&](const LenderCandidate& other) {
-        return other.price <= std::min(price_limit, bid) && refusals_.is_outdated(other, account.get_state(), market.get_time());
-      }) > 0;
+      std::erase_if(eligible, [&](const LenderCandidate& other) {
+        return refusals_.is_marginal(other, bid, market.get_time());
+      });
+      buyers_[account.get_state().id].awaits_supply =
+          std::erase_if(eligible, [&](const LenderCandidate& other) {
+            return other.price <= std::min(price_limit, bid) &&
+                   refusals_.is_outdated(other, account.get_state(), market.get_time());
+          }) > 0;
     }
     const std::optional<LenderCandidate> candidate =
         selector.choose_lender(eligible, std::min(price_limit, bid), account.get_state(), random_);
