@@ -118,3 +118,17 @@ Each safeguard was removed in turn, and the simulator run with both policies.
 
 The floor is rarely broken without the ledger's check, because routing gives vacated pages to a tenant below its floor
 first. `LedgerTest.FloorRefusesTransferAndShrinkage` tests the check directly.
+
+## Measurements before 0.4.0
+
+Real processes ran over loopback on a 32-core EPYC virtual machine.
+
+| Figure | Result | Method |
+| --- | --- | --- |
+| Violations | None in 10,000 runs; ownership exact 9.8 s after healing at most | Simulated: `memtide-sim faults` |
+| 1,000 servers start and join | 3.6 to 4.2 s in three runs | `memtide cluster --servers 1000 --tenants 3 --size 256KiB --page-size 16KiB` |
+| Audit of that fleet; an idle server in it | Under 1 s; 0.15% of a core | `memtide audit` |
+| 333 of 1,000 killed members removed | 15 s | SIGKILL |
+| Idle server with 262,144 pages in 8 tenants | 0.27% of a core; 9.9 MiB beyond the pool | `cd tests; /usr/bin/python3 -m cluster.control_cost` |
+| Its control thread, lending 41,000 pages to 200 borrowers | 1.5% to 1.7% of a core | The same run |
+| An owner takes 37 GiB back from 200 reading borrowers, beside 45 GiB of idle memory | No item lost. Half, 90% and all were back after 24, 41 and 46 s, the pace of its fill. | One run: the owner stores 4 KB values at 0.9 GB/s |
