@@ -229,8 +229,11 @@ TEST_F(ReplicaLeaseTest, ADrainRevokesThemWithoutNotice) {
 
 TEST_F(ReplicaLeaseTest, TheLeaseOfACrashedHolderExpires) {
   fleet.crash_server(kHolder);
-  run_for(10s);
+  set_replica_floor(kFloorPages + 8);
+  run_for(8100ms);
   EXPECT_EQ(get_cache(kHost).get_local_page_count(), kSizePages);
+  EXPECT_EQ(get_status(kHost).quarantined_pages, kReplicaPages);
+  run_for(2s);
   expect_exact_ownership();
 }
 

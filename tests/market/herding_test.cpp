@@ -173,13 +173,13 @@ TEST(HerdingTest, AfterARefusalScarcePagesAreRequestedOnlyOnAFreshStatementAndOn
   EXPECT_TRUE(history.is_outdated(ample, tenant, kNow));
 }
 
-TEST(HerdingTest, AfterARefusalABidNeedsAMarginOverTheStatedPrice) {
+TEST(HerdingTest, ABidNeedsAMarginOverTheStatedPrice) {
   const LenderCandidate live{.price = make_live_price(10)};
   RefusalHistory history;
-  EXPECT_FALSE(history.is_marginal(live, make_live_price(11), kNow));
-  record_answers(history, 1, 0);
   EXPECT_TRUE(history.is_marginal(live, make_live_price(11), kNow));
   EXPECT_FALSE(history.is_marginal(live, make_live_price(14), kNow));
+  EXPECT_FALSE(history.is_marginal({.price = kColdPrice, .idle_pages = 2}, kCreditPrice, kNow));
+  record_answers(history, 1, 0);
   EXPECT_TRUE(history.is_marginal({.price = kColdPrice, .idle_pages = 2}, kCreditPrice, kNow));
   EXPECT_FALSE(history.is_marginal({.price = kColdPrice, .idle_pages = 3}, kCreditPrice, kNow));
 }

@@ -355,8 +355,9 @@ std::vector<PageBatch> LenderSession::revoke_replica_pages(uint32_t page_count) 
   for (auto& [tenant, lease] : leases_) {
     std::vector<LeasedPage> pages = list_newest_pages(lease.replica_pages, page_count);
     page_count -= pages.size();
-    batches.push_back(
-        {.pages = fence_pages(tenant, lease, lease.replica_pages, pages), .held_replicas = true});
+    batches.push_back({.pages = fence_pages(tenant, lease, lease.replica_pages, pages),
+                       .held_replicas = true,
+                       .holder_expiry = lease_expiry_});
     announce_recall(tenant, std::move(pages));
   }
   return batches;

@@ -221,7 +221,7 @@ void Lending::revoke_replica_pages(uint32_t page_count, bool includes_silent_hol
 void Lending::route_pages(std::vector<PageBatch> batches) {
   for (PageBatch& batch : batches) {
     if (batch.held_replicas) {
-      replica_hosting_.accept_pages(std::move(batch.pages));
+      replica_hosting_.accept_pages(std::move(batch.pages), batch.holder_expiry);
       continue;
     }
     const auto entry = orders_.find(batch.destination.order);

@@ -32,6 +32,7 @@ struct PageBatch {
   std::vector<PageIndex> pages;
   PageDestination destination;
   bool held_replicas = false;  // They go back to the tenants whose `replica_pages` they are.
+  TimePoint holder_expiry;     // Of the lease of their holder, if they are quarantined.
 };
 
 struct LocalTenant {

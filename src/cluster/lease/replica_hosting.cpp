@@ -64,9 +64,11 @@ uint32_t ReplicaHosting::sell_pages(TenantId seller, uint32_t page_count) {
   return sold_pages;
 }
 
-void ReplicaHosting::accept_pages(std::vector<PageIndex> pages) {
+void ReplicaHosting::accept_pages(std::vector<PageIndex> pages, TimePoint holder_expiry) {
   if (!pages.empty())
-    revoked_.push_back({.pages = std::move(pages), .overdue_time = context_.now + kAcknowledgementTimeout});
+    revoked_.push_back({.pages = std::move(pages),
+                        .overdue_time = context_.now + kAcknowledgementTimeout,
+                        .holder_expiry = holder_expiry});
 }
 
 ReplicaHosting::Excess ReplicaHosting::count_excess_pages(bool can_host) {
@@ -93,7 +95,7 @@ void ReplicaHosting::restore_pages(bool can_host) {
       for (const auto& [id, tenant] : pool_.get_tenants()) {
         pool_.restore_replica_pages(pages, count_urgent_pages(tenant), id);
       }
-      if (!is_quarantined || !can_host) {
+      if (!is_quarantined || !can_host || context_.now >= revoked.holder_expiry) {
         for (const auto& [id, tenant] : pool_.get_tenants()) {
           pool_.restore_replica_pages(pages, tenant.replica_pages - count_allowed_pages(tenant), id);
         }
@@ -113,8 +115,12 @@ uint32_t ReplicaHosting::get_page_count() const {
 }
 
 TimePoint ReplicaHosting::get_next_deadline() const {
-  const auto next = std::ranges::upper_bound(revoked_, context_.now, {}, &RevokedPages::overdue_time);
-  return next == revoked_.end() ? TimePoint::max() : next->overdue_time;
+  TimePoint deadline = TimePoint::max();
+  for (const RevokedPages& revoked : revoked_) {
+    deadline = std::min(deadline, revoked.holder_expiry);
+    if (context_.now < revoked.overdue_time) deadline = std::min(deadline, revoked.overdue_time);
+  }
+  return deadline;
 }
 
 }  // namespace memtide

@@ -32,8 +32,9 @@ class ReplicaHosting {
   // Takes up to `page_count` leased replica pages from the tenants for good, first from `seller`. Returns the
   // count.
   uint32_t sell_pages(TenantId seller, uint32_t page_count);
-  // Takes replica pages in escrow whose lease has ended. They are all quarantined, or none is.
-  void accept_pages(std::vector<PageIndex> pages);
+  // Takes replica pages in escrow whose lease has ended. They are all quarantined, or none is. They stay in
+  // escrow until `holder_expiry` at most.
+  void accept_pages(std::vector<PageIndex> pages, TimePoint holder_expiry);
 
   // The leased replica pages to revoke now. That is all of them unless `can_host`.
   Excess count_excess_pages(bool can_host);
@@ -45,10 +46,11 @@ class ReplicaHosting {
 
  private:
   struct RevokedPages {
-    void visit_state(auto& visit) { visit(pages, overdue_time); }
+    void visit_state(auto& visit) { visit(pages, overdue_time, holder_expiry); }
 
     std::vector<PageIndex> pages;
     TimePoint overdue_time;
+    TimePoint holder_expiry;
   };
 
   uint32_t count_empty_pages(const LocalTenant& tenant) const;

@@ -33,6 +33,8 @@ constexpr double kExceptionalSizeFactor = 4;
 constexpr double kRefusedSizeWeight = 0.25;  // Of the latest one in their mean.
 // Scarcity outlasts the refusals that show it, since its rule prevents most of them.
 constexpr Duration kScarcityDuration = std::chrono::minutes(1);
+// So many idle pages, as a share of the buyer's size, outlast the requests of a second.
+constexpr double kAmpleSizeShare = 1.0 / 8;
 // Prices rise with the bids, so one that a bid has only just passed is usually above it again.
 constexpr double kMinBidFactor = 1.3;
 // A busy tenant reports, and so may request pages, every 100 ms.
@@ -99,16 +101,21 @@ bool RefusalHistory::allows_request(const LenderCandidate& candidate, TimePoint 
   return is_exceptional(candidate.idle_pages) || (now >= pause_end_time_ && offered_pages_.empty());
 }
 
+bool RefusalHistory::is_contested(const LenderCandidate& candidate, TimePoint now) const {
+  return !candidate.price.is_idle() || now < refusal_time_ + kScarcityDuration;
+}
+
 bool RefusalHistory::is_marginal(const LenderCandidate& candidate, const Price& bid, TimePoint now) const {
-  if (now >= refusal_time_ + kScarcityDuration) return false;
+  if (!is_contested(candidate, now)) return false;
   return candidate.price.is_idle() ? is_transient(candidate.idle_pages)
                                    : bid.hits_per_second < kMinBidFactor * candidate.price.hits_per_second;
 }
 
 bool RefusalHistory::is_outdated(const LenderCandidate& candidate, const TenantState& tenant,
                                  TimePoint now) const {
-  if (now >= refusal_time_ + kScarcityDuration) return false;
-  return (now > candidate.supply_time + kMaxSupplyAge && !has_ample_pages(candidate, tenant)) ||
+  if (!is_contested(candidate, now)) return false;
+  const bool is_ample = candidate.idle_pages >= kAmpleSizeShare * tenant.settings.size_pages;
+  return (now > candidate.supply_time + kMaxSupplyAge && !is_ample) ||
          std::ranges::any_of(offered_pages_,
                              [&](const auto& request) { return request.first.second == candidate.lender; });
 }

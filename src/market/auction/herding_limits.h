@@ -54,13 +54,14 @@ class RefusalHistory {
   void visit_state(auto& visit) {
     visit(offered_pages_, score_, refused_page_log_, refusal_time_, pause_end_time_);
   }
-  // For a while after a refusal, a request needs a good chance, so these two may be true.
+  // These two are true only for live pages, or within a minute of a refusal.
   // The candidate has only transient idle pages, or a price that may have passed `bid` by now.
   bool is_marginal(const LenderCandidate& candidate, const Price& bid, TimePoint now) const;
   // Other requests may have taken its pages since it stated them. Its next renewal will tell.
   bool is_outdated(const LenderCandidate& candidate, const TenantState& tenant, TimePoint now) const;
 
  private:
+  bool is_contested(const LenderCandidate& candidate, TimePoint now) const;
   // True for many more idle pages than the refused offers had, as at a server that has just joined.
   bool is_exceptional(uint32_t idle_pages) const;
 

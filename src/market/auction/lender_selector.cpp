@@ -16,16 +16,12 @@ constexpr uint32_t kMaxBackoffDoublings = 4;
 // A tenant's remote pages are spread over this many racks and lenders, in lots of at least this share of its
 // size.
 constexpr uint32_t kSpreadCount = 8;
-constexpr uint32_t kLotsPerSize = 16;
+constexpr uint32_t kLotsPerSize = 64;
 constexpr uint32_t kMinLotPages = 4;
 
 // Limits what one lender's failure costs: the lease exceeds the tenant's size and half of its remote pages.
 bool is_concentrated(const LenderCandidate& candidate, const TenantState& tenant) {
   return candidate.lease_pages > std::max(tenant.settings.size_pages, tenant.remote_pages / 2);
-}
-
-uint32_t get_lot_pages(const TenantState& tenant) {
-  return std::max(kMinLotPages, tenant.settings.size_pages / kLotsPerSize);
 }
 
 }  // namespace
@@ -141,16 +137,15 @@ void LenderSelector::record_outcome(const RequestOutcome& outcome, TimePoint now
   contact.quote_end_time = now + to_duration(to_seconds(kLeadTime) * jitter * (1U << contact.refusal_count));
 }
 
-bool has_ample_pages(const LenderCandidate& candidate, const TenantState& tenant) {
-  return candidate.idle_pages >= 2 * get_lot_pages(tenant);
-}
-
 uint32_t spread_candidates(std::vector<LenderCandidate>& candidates, const TenantState& tenant,
                            uint32_t page_count) {
-  const uint32_t lot_pages = get_lot_pages(tenant);
+  const uint32_t lot_pages = std::max(kMinLotPages, tenant.settings.size_pages / kLotsPerSize);
   const uint32_t share_pages =
       std::max(lot_pages, (tenant.remote_pages + tenant.requested_pages + page_count) / kSpreadCount);
-  const auto is_ample = [&](const LenderCandidate& candidate) { return has_ample_pages(candidate, tenant); };
+  // A smaller offer may be gone already, and costs a request more.
+  const auto is_ample = [&](const LenderCandidate& candidate) {
+    return candidate.idle_pages >= 2 * lot_pages;
+  };
   const auto ample_count = static_cast<uint32_t>(std::ranges::count_if(candidates, is_ample));
   if (ample_count == 0) return kUnlimitedPages;
   for (const auto held_pages : {&LenderCandidate::rack_pages, &LenderCandidate::lease_pages}) {

@@ -64,9 +64,6 @@ class LenderSelector {
   std::map<Incarnation, Contact> contacts_;
 };
 
-// Whether the candidate has so many idle pages that they are still there when a request arrives.
-bool has_ample_pages(const LenderCandidate& candidate, const TenantState& tenant);
-
 // Limits what the failure of one rack or lender costs, as far as others have ample idle pages. Erases the
 // candidates that hold too many of the tenant's pages, or whose rack does, and returns the most pages for one
 // request. `page_count` is all that the tenant is about to request.

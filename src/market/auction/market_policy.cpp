@@ -19,6 +19,8 @@ namespace {
 
 // For this long, a refusal shows that other buyers compete for the idle pages on offer.
 constexpr Duration kCompetitionDuration = std::chrono::seconds(4);
+// A request that would turn more of the tenant's gets into hits is worth any chance of a refusal.
+constexpr double kMaxDeferredGainShare = 0.01;
 
 // Returns at once the pages under notice that the tenant does not need meanwhile, and their count.
 uint32_t return_pending_recall_pages(Market& market, const TenantAccount& account,
@@ -133,6 +135,10 @@ class UtilityMarketPolicy final : public MarketPolicy {
   // Whether idle pages that the tenant can fill in time are for sale, at this server or in an offer.
   bool can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const;
   bool should_limit_requests(const MarketView& view, const TenantAccount& account) const;
+  // True if a request for `page_count` pages would gain little, and is likely to be refused. Sets
+  // `awaits_supply`.
+  bool should_defer_request(const TenantAccount& account, const LenderCandidate& candidate,
+                            uint32_t page_count, TimePoint now);
   // The lenders whose price is below the tenant's remote bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
                                             std::span<const BorrowedLease> leases, std::vector<Offer> offers);
@@ -341,6 +347,18 @@ bool UtilityMarketPolicy::should_limit_requests(const MarketView& view, const Te
          refusals_.has_many_refusals(view.get_member_count(), view.get_time());
 }
 
+bool UtilityMarketPolicy::should_defer_request(const TenantAccount& account, const LenderCandidate& candidate,
+                                               uint32_t page_count, TimePoint now) {
+  if (candidate.idle_pages > 0) page_count = std::min(page_count, candidate.idle_pages);
+  if (!options_.tracks_refusals || !can_forgo_pages(account) ||
+      account.estimate_gain_share(page_count, candidate.price) > kMaxDeferredGainShare)
+    return false;
+  if (refusals_.is_marginal(candidate, account.get_remote_bid(), now)) return true;
+  const bool is_outdated = refusals_.is_outdated(candidate, account.get_state(), now);
+  buyers_[account.get_state().id].awaits_supply |= is_outdated;
+  return is_outdated;
+}
+
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
                                                                const TenantAccount& account,
                                                                std::span<const BorrowedLease> leases,
@@ -399,16 +417,10 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
     max_page_count =
         std::max(max_page_count, spreads_pages ? spread_candidates(eligible, account.get_state(), page_count)
                                                : kUnlimitedPages);
-    if (options_.tracks_refusals && can_forgo_pages(account)) {
-      std::erase_if(eligible, [&](const LenderCandidate& other) {
-        return refusals_.is_marginal(other, bid, market.get_time());
-      });
-      buyers_[account.get_state().id].awaits_supply =
-          std::erase_if(eligible, [&](const LenderCandidate& other) {
-            return other.price <= std::min(price_limit, bid) &&
-                   refusals_.is_outdated(other, account.get_state(), market.get_time());
-          }) > 0;
-    }
+    std::erase_if(eligible, [&](const LenderCandidate& other) {
+      return other.price <= std::min(price_limit, bid) &&
+             should_defer_request(account, other, page_count, market.get_time());
+    });
     const std::optional<LenderCandidate> candidate =
         selector.choose_lender(eligible, std::min(price_limit, bid), account.get_state(), random_);
     if (!candidate ||

@@ -203,6 +203,13 @@ Price TenantAccount::get_remote_bid() const {
   return valuation_.bids.compute_best_mean_price(get_position(), get_opening_pages());
 }
 
+double TenantAccount::estimate_gain_share(uint32_t page_count, const Price& price) const {
+  const Price bid = get_remote_bid();
+  if (!report_.curve || bid <= kMaxCreditPrice) return page_count / std::max(1.0, 1.0 * get_position());
+  return page_count * double{bid.hits_per_second - price.hits_per_second} /
+         (state_.settings.weight * std::max<double>(1, report_.curve->get_rate));
+}
+
 uint32_t TenantAccount::get_opening_pages() const {
   const uint32_t pending_recall_remote_pages =
       state_.pending_recall_pages - state_.pending_recall_local_pages;

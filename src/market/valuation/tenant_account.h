@@ -62,6 +62,9 @@ class TenantAccount {
   Price get_bid() const { return valuation_.bids.get_price(get_position()); }
   // The bid for the next remote page. The first ones must also pay for get_opening_pages.
   Price get_remote_bid() const;
+  // The share of its gets that `page_count` more pages would turn into hits, net of their `price`. Without a
+  // measured gain, their share of its pages.
+  double estimate_gain_share(uint32_t page_count, const Price& price) const;
   // The pages of the next remote request that would hold no items, because it opens the remote tier.
   uint32_t get_opening_pages() const;
   uint32_t get_sellable_local_pages() const;
