@@ -447,3 +447,8 @@ Failed gets of running servers: 159019. Wrong values: 0 in 76694995 gets. Audit:
 
 The question: what does a connection of a failing machine look like from the server, and which of these ends the failures: shedding, the threads' scheduling, fewer packets, or fewer lenders?
 One machine cannot answer it, because the cause involves the tunnels' CPU time and the hosts' pauses. With 32 there are 8 surging machines, so two variants can run at once and then swap.
+
+## 400 machines
+
+The questions: does run 1's fleet, unchanged from 813c450's, now read at most 0.65 of trading off with no failed get, and what is its largest wait? Only the full size has a borrower with
+300 lenders to choose from, the market's scarcity among 500 buyers, and the slowest of 100 surging machines. Afterwards, groups of 16 of the same machines answer whether replicas hide the loss of a lender or a rack on real links.

@@ -27,7 +27,7 @@ class BacklogMonitor {
     TimePoint now;
     TimePoint arrival_time;  // Of the oldest unexecuted request.
     Duration read_timeout{};
-    // That input has needed lenders, and has since the last check waited only for them or for its worker.
+    // That input has needed lenders, and has not waited for another client's fill since the last check.
     bool is_remote_bound = false;
   };
 

@@ -110,8 +110,7 @@ void Session::record_latency(const Progress& progress) {
   }
   has_awaited_remote_ =
       progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state != State::kNeedsInput);
-  is_remote_bound_ =
-      progress.state == State::kAwaitsRemote || (has_awaited_remote_ && progress.state == State::kYielded);
+  is_remote_bound_ = has_awaited_remote_ && progress.state != State::kAwaitsFill;
 }
 
 void Session::sample_keys(size_t request_count, TimePoint now) {
