@@ -16,7 +16,7 @@ BORROWED_SHARES = (0.5, 0.7, 0.8, 0.9)  # Of the idle memory.
 def compute_pinned_overhead(stripe_size: int, sigma: float, generator: random.Random) -> float:
     """The extra memory for each live byte, if the slots of a stripe stay until its last segment dies."""
     stripes = [[generator.lognormvariate(0, sigma) for _ in range(stripe_size)] for _ in range(SAMPLE_COUNT)]
-    return (stripe_size + 1) * sum(map(max, stripes)) / sum(map(sum, stripes)) - 1
+    return (stripe_size + 1) * sum(max(stripe) for stripe in stripes) / sum(sum(stripe) for stripe in stripes) - 1
 
 
 def compute_transfer_count(stripe_size: int) -> float:
