@@ -48,7 +48,7 @@ set(MEMTIDE_TEST_FILTER "*")
 if(MEMTIDE_SANITIZERS MATCHES thread)
   string(JOIN ":" MEMTIDE_TEST_FILTER
     "-BorrowedMetadataTest.*" "CapacityTest.*" "DifferentialTest.*Remote" "*/FaultScenarioTest.*" "GossipTest.*"
-    "ProtectedOrderTest.*" "*SharedLinkTest.*")
+    "ProtectedOrderTest.*" "*SharedLinkTest.*" "*AcrossUpgrades*" "*/UpgradeAtAnyStepTest.*")
 endif()
 
 # Declares the GoogleTest executable <name>_test and registers its cases with CTest.

@@ -12,8 +12,8 @@ namespace {
 void change_bytes(FuzzedDataProvider& input, std::string& bytes) {
   const size_t length = input.ConsumeBool() ? bytes.size() : std::min<size_t>(bytes.size(), 4096);
   while (input.remaining_bytes() > 0) {
-    const size_t position = input.ConsumeIntegralInRange<size_t>(0, std::min(length, bytes.size()));
-    const size_t removed_count = input.ConsumeIntegralInRange<size_t>(0, 3);
+    const auto position = input.ConsumeIntegralInRange<size_t>(0, std::min(length, bytes.size()));
+    const auto removed_count = input.ConsumeIntegralInRange<size_t>(0, 3);
     bytes.replace(position, removed_count,
                   input.ConsumeBytesAsString(input.ConsumeBool() ? removed_count : 5));
   }
