@@ -89,16 +89,17 @@ def measure_recall(arguments: argparse.Namespace) -> None:
     local_mib = max(1024, remote_mib // 10)
     key_count = remote_mib * MIB // (value_bytes + 100)
     with tempfile.TemporaryDirectory() as directory, Fleet(Path(directory), prints_logs=False) as fleet:
-        def add_lender(name: str) -> Server:
-            return fleet.add_server(name, make_tenant("idle", f"{remote_mib * 9 // 8}MiB", floor="16MiB"))
+        def add_lender(name: str, size_mib: int) -> Server:
+            return fleet.add_server(name, make_tenant("idle", f"{size_mib}MiB", floor="16MiB"))
 
         tenant = make_tenant(TENANT, f"{local_mib}MiB", compression="off", replicas=arguments.replicas)
-        borrower, first = fleet.add_server("borrower", tenant, node={"worker_threads": 4}), add_lender("first")
+        borrower = fleet.add_server("borrower", tenant, node={"worker_threads": 4})
+        first = add_lender("first", remote_mib + 64)
         fleet.start()
         borrower.run_command("reserve", TENANT, f"{local_mib + remote_mib}MiB", "--for", "1h")
         with start_reads(borrower, key_count, value_bytes, rate=arguments.rate, pipeline=16) as history:
             wait_until(lambda: history.get_window().counts["hits"], "the end of the load", 600)
-            second, start_time = add_lender("second"), time.monotonic()
+            second, start_time = add_lender("second", remote_mib * 7 // 5), time.monotonic()  # It offers 3/4.
             fleet.start()
             if arguments.replicas == "auto":
                 wait_until_replicated(borrower, timeout=600)
@@ -127,7 +128,7 @@ def run_benchmark() -> None:
     loss.add_argument("--rack", action="store_true", help="the other lender of its rack fails too")
     loss.set_defaults(measure=measure_losses)
     commands.add_parser("slow", help="one lender of eight is slowed by 20 ms").set_defaults(measure=measure_slow_lender)
-    recall = commands.add_parser("recall", help="a lender drains; needs 2.4 times the size in memory")
+    recall = commands.add_parser("recall", help="a lender drains; needs 2.5 times the size in memory")
     recall.add_argument("--gibibytes", type=int, default=20)
     recall.add_argument("--notice", default="60s")
     recall.set_defaults(measure=measure_recall)

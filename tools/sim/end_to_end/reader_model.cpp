@@ -115,6 +115,7 @@ class ReaderModel::Queue {
     const bool is_late = silence_ >= controller.get_hedge_delay();
     if (is_late) controller.record_silence(silence_);
     // By index, since a read that the other link sheds returns to this queue.
+    // NOLINTNEXTLINE(modernize-loop-convert)
     for (size_t index = 0, count = reads_.size(); index < count; ++index) {
       PendingRead& pending = reads_[index];
       if (pending.read == nullptr) continue;
