@@ -1,7 +1,5 @@
 #include "tests/support/accept_faults.h"
 
-#include <sys/socket.h>
-
 #include <atomic>
 #include <cerrno>
 
@@ -19,10 +17,6 @@ void inject_accept_failures(int error_number, int failure_count) {
 }
 
 int count_pending_accept_failures() { return pending_failure_count; }
-
-// The linker's option --wrap=accept4 defines these symbol names.
-decltype(accept4) call_real_accept asm("__real_accept4");
-decltype(accept4) call_wrapped_accept asm("__wrap_accept4");
 
 int call_wrapped_accept(int descriptor, sockaddr* peer, socklen_t* peer_bytes, int flags) {
   for (int count = pending_failure_count; count > 0;) {
