@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 
 from support.fleet import HOST, TIMEOUT_SECONDS, Fleet, is_listening
 from support.processes import start_process, wait_until
@@ -97,14 +98,20 @@ class Relay:
             while True:
                 client = self._listener.accept()[0]
                 with self._lock:
-                    try:
-                        upstream = socket.create_connection(self._target)
-                    except OSError:
-                        client.close()
-                        continue
+                    upstream = self._connect_to_target()
                     thread = threading.Thread(target=self._relay_connection, args=(client, upstream), daemon=True)
                     thread.start()
                     self._connections.append((upstream, thread))
+
+    def _connect_to_target(self) -> socket.socket:
+        """Retries, since each client that is accepted and closed gives the history checker unanswered requests."""
+        while True:
+            try:
+                return socket.create_connection(self._target)
+            except OSError:
+                if self._listener.fileno() < 0:
+                    raise
+                time.sleep(0.02)
 
     def _relay_connection(self, client: socket.socket, upstream: socket.socket) -> None:
         with client, upstream:

@@ -18,6 +18,7 @@ using WriteDecision = WriteSequencer::WriteDecision;
 // Each takes about as long as copying this much.
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
+constexpr size_t kDumpStepsPerTurn = 4;  // Other connections then wait about 100 microseconds.
 constexpr size_t kOperationsPerDeadlineCheck = 8;
 // Bounds the time that a sample of the backlog takes.
 constexpr size_t kMaxBacklogRequests = 32 * 1024;
@@ -513,6 +514,7 @@ bool Session::dump_keys(Call& call, const Request& request) {
     encode_listed_item(request, item, call.output);
     return call.has_budget();
   });
+  call.progress.work_bytes += call.limits.work_bytes / kDumpStepsPerTurn;
   if (status == Status::kWouldBlock) call.progress.state = State::kBlocked;
   if (status == Status::kNeedsRemoteRead) {
     call.progress.state = State::kAwaitsRemote;
