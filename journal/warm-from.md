@@ -65,4 +65,5 @@ Median round trips with and without `warm_from`: a hit 11 and 10 µs, a miss 33 
 ## What failed in the tests
 
 - A relay that accepted and closed clients while its target was down gave the history checker many unanswered requests, and its search did not finish. The relay now retries.
+- One run in ten had a `cas` succeed with an old token after the way back: the restarted memcached had issued that token again. The test now skips the used tokens.
 - The checker's `--meta-flags-percent` assumes that a key's tokens increase, which no restart or change of server keeps. The fault tests leave it off; the unit tests cover `N` and `I`.

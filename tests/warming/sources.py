@@ -10,6 +10,7 @@ import time
 
 from support.fleet import HOST, TIMEOUT_SECONDS, Fleet, is_listening
 from support.processes import start_process, wait_until
+from support.text_connection import TextConnection, format_store
 
 Endpoint = tuple[str, int]
 
@@ -22,6 +23,7 @@ class Memcached:
         self.address = f"{HOST}:{self.endpoint[1]}"
         self._size_mib = size_mib
         self._process: subprocess.Popen | None = None
+        self._last_token = 0
 
     def __enter__(self) -> "Memcached":
         self.start()
@@ -34,6 +36,14 @@ class Memcached:
         self._process = start_process("memcached", "-u", "root", "-l", HOST, "-p", self.endpoint[1], "-U", 0, "-t", 2,
                                       "-m", self._size_mib)
         wait_until(lambda: is_listening(self.endpoint), "memcached")
+        if self._last_token > 0:
+            stores = format_store(b"token", b"", b" noreply") * self._last_token
+            assert TextConnection(self.endpoint).send_request(stores + b"mn\r\n") == b"MN"
+
+    def kill_after_last_token(self) -> None:
+        """The next start skips the CAS tokens issued so far. memcached repeats them, so an old `cas` could succeed."""
+        self._last_token = int(TextConnection(self.endpoint).send_request(b"ms token 0 c\r\n\r\n").split(b" c")[1])
+        self.kill()
 
     def kill(self) -> None:
         assert self._process is not None

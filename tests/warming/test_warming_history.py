@@ -21,7 +21,7 @@ def inject_fault(fault, duration, server, memcached, link):
     start, end = {
         "kill_tenant": (server.kill, server.start),
         "pause_tenant": (server.pause, lambda: server.send_signal(signal.SIGCONT)),
-        "kill_source": (memcached.kill, memcached.start),
+        "kill_source": (memcached.kill_after_last_token, memcached.start),
         "pause_source": (memcached.pause, memcached.resume),
         "cut_link": (lambda: link.set_passing(False), lambda: link.set_passing(True)),
         "close_link": (link.close_connections, lambda: None),
