@@ -58,7 +58,10 @@ The first row is why a turn now ends after four steps of 64 keys. memcached's om
 Measured with `bench/warm_from.py` on a shared 32-core machine, over loopback: 1,000,000 keys of 100 to 800 B, 2,000,000 Zipf gets with 2% overwrites, and every hit checked.
 The percentages are the reads beyond those of staying on memcached, as a share of a cold start's 471,105. The way back omits the keys written since the cutover.
 
-RESULTS
+| Size of both caches | Staying on memcached | Migration | Way back |
+| --- | --- | --- | --- |
+| 1 GiB, which holds all keys (two runs) | 0 reads | 0 reads | 0 reads |
+| 384 MiB, so both evict (two runs) | 101,546 reads | 84,186 reads, -3.7% | 15,428 and 15,431 reads, -0.3% |
 
 Median round trips with and without `warm_from`: a hit 11 and 10 µs, a miss 33 to 52 and 10, an overwrite 32 and 11, a set of a new key 55 and 11 to 18.
 
