@@ -51,7 +51,8 @@ Measured three times, with 1,000,000 items of 700 B, one worker and loopback, be
 | 87% remote | 1.42 to 1.46 s | 25 / 410 µs | All |
 | memcached 1.6.18, two workers | 0.75 s | 18 / 26 µs | 8 to 79 missing |
 
-The first row is why a turn now ends after four steps of 64 keys. memcached's omissions are why the background copy repeats its pass, up to three times, until one copies nothing.
+The first row is why a turn now ends after four steps of 64 keys: on a loaded machine, that client then had a p50 of 310 to 400 µs, and the dump took 0.74 to 0.87 s.
+memcached's omissions are why the background copy repeats its pass, up to three times, until one copies nothing.
 
 ## Results
 
@@ -60,8 +61,8 @@ The percentages are the reads beyond those of staying on memcached, as a share o
 
 | Size of both caches | Staying on memcached | Migration | Way back |
 | --- | --- | --- | --- |
-| 1 GiB, which holds all keys (two runs) | 0 reads | 0 reads | 0 reads |
-| 384 MiB, so both evict (two runs) | 101,546 reads | 84,186 reads, -3.7% | 15,428 and 15,431 reads, -0.3% |
+| 1 GiB, which holds all keys (three runs) | 0 reads | 0 reads | 0 reads |
+| 384 MiB, so both evict (three runs) | 101,544 to 101,548 reads | 84,186 to 84,324 reads, -3.7% | 15,428 to 15,440 reads, -0.3% |
 
 Median round trips with and without `warm_from`: a hit 11 and 10 µs, a miss 33 to 52 and 10, an overwrite 32 and 11, a set of a new key 55 and 11 to 18.
 

@@ -116,6 +116,14 @@ TEST_F(WarmerTest, RefusedOversizedSetInvalidatesTheSource) {
   EXPECT_EQ(simulation_.exchange("mg k v\r\n") + simulation_.ask_source("mg k\r\n"), "EN\r\nEN\r\n");
 }
 
+TEST_F(WarmerTest, WriteThatArrivesDuringAReadThroughOfItsKeyInvalidatesTheSource) {
+  start_serving();
+  const std::unique_ptr<SessionClient> client = simulation_.connect_client();
+  EXPECT_EQ(client->send_request("mg k s\r\n"), "");
+  EXPECT_EQ(simulation_.exchange(*client, "md k\r\n"), "HD s2\r\nHD\r\n");
+  EXPECT_EQ(simulation_.ask_source("mg k\r\n"), "EN\r\n");
+}
+
 TEST_F(WarmerTest, FlushInAPipelineKeepsItsPosition) {
   start_serving();
   EXPECT_EQ(simulation_.exchange("mg k s\r\nflush_all\r\nmg other s\r\nmg k s\r\n"),

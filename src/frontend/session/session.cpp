@@ -18,7 +18,7 @@ using WriteDecision = WriteSequencer::WriteDecision;
 // Each takes about as long as copying this much.
 constexpr size_t kRequestWorkBytes = 128;
 constexpr size_t kControlRequestWorkBytes = 16 * kKiB;
-constexpr size_t kDumpStepsPerTurn = 4;  // Other connections then wait about 100 microseconds.
+constexpr size_t kDumpStepsPerTurn = 4;  // A whole slice would delay other connections by 1 ms.
 constexpr size_t kOperationsPerDeadlineCheck = 8;
 // Bounds the time that a sample of the backlog takes.
 constexpr size_t kMaxBacklogRequests = 32 * 1024;
