@@ -16,7 +16,7 @@ namespace memtide {
 
 class TenantSet {
  public:
-  explicit TenantSet(const TenantResources& resources) : resources_(resources) {}
+  explicit TenantSet(TenantResources resources) : resources_(std::move(resources)) {}
   // Waits for the tenants that are stopping.
   ~TenantSet();
   TenantSet(const TenantSet&) = delete;

@@ -26,6 +26,7 @@ constexpr int kFirstDescriptor = STDERR_FILENO + 1;
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 constexpr bool kHasSanitizer = true;
 #elif defined(__has_feature)
+// NOLINTNEXTLINE(misc-redundant-expression)
 constexpr bool kHasSanitizer = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
 #else
 constexpr bool kHasSanitizer = false;
