@@ -36,6 +36,8 @@ A server of 32 GiB with 29.8 million items of 1 KB lends and borrows 2.7 GiB eac
 
 The restore counts twice, so the manifest now runs in parallel parts. The first column's total was then 119 to 156 ms in 5 upgrades, and the slowest request took 163 ms.
 No connection was closed, no lease changed, and 20,000 sampled items of the server and of its borrower were all there.
+The second column's total was 233 to 322 ms, which misses the target of 200. These runs had replicas on, and a load of about 100 on the machine's other cores.
+The manifest's entry has 73 to 79 and 134 to 175 ms from earlier runs. The cause of the difference was not established.
 
 ## What borrowers see
 
