@@ -1,6 +1,6 @@
 # Replicas: the data path
 
-The lease side is in [lease-protocol.md](lease-protocol.md).
+The rules of the leases are in [the manual](../docs/leases.md#replica-pages).
 
 ## Problem
 
