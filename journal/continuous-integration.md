@@ -70,7 +70,7 @@ The same pauses showed that each upgrade closed a descriptor twice: 4 of 8 runs 
 | `test_read_deadline.py` | It accepted one overdue read after a suspicion | Repeats such a trial on a new fleet, and requires 20 | The deadline is `read_timeout` |
 | `test_status_names_a_slow_lender`, `test_a_slow_lender_shows_*` | They read 200 items until a percentile rose. If the first reads were fast, the items moved home, and no later read was remote. | They read with `mg u`, which promotes nothing | The assertions are unchanged |
 | `RetransmissionTimeoutTest.*` | Probably, reading `/proc/net/tcp` on a host with many sockets outlasted a probe, so each accepted connection had ended | `TCP_INFO` of the other end, which is in the same process | A minimum timeout of 200 ms |
-| `SilentLenderTimesOutAndRecovers` | A probe can end the suspicion before the overdue read is answered, and until then gets miss, as documented | Waits for the hit, and requires no further event | Not run |
+| `SilentLenderTimesOutAndRecovers` | A probe can end the suspicion before the overdue read is answered, and until then gets miss, as documented | Waits up to 10 s for the hit, and requires no further event | The connection stays overdue. A first version without that bound passed, after the idle timeout of 20 s. |
 | Waits for a count of requests, with TSan | Each is a hidden bound on throughput. One test took 20 s at a load average of 80, and timed out after 180 s at 200. | With a sanitizer, the default timeout is multiplied by the ratio of runnable to running time of the test's processes, which is 1 on an idle machine. The release build and explicit timeouts count real time. | |
 | The history checker | It let `md I` remove an item in any outage, which needs 32,768 marked items | That transition is deleted | |
 
@@ -84,7 +84,7 @@ One thread with short histories reproduced it for 7 of 3,160 seeds. No page leak
   The first fix compared with the count of the latest plan, so a refused job that took the slots made maintenance spin. Only the concurrent tests showed that, and they had not been run.
 - In one, a transfer had failed before the faults ended, but was found after the test's last advance of time. So its retry delay of 20 ms never passed. The test now runs a step before that advance.
 
-With both changes, 3,999 of 3,999 seeds passed.
+With the final changes, 3,517 of 3,517 seeds passed, and so did 945 runs of the concurrent test on 1 to 24 CPUs.
 
 ## Tests that 0.3.0 had weakened
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "tests/transport/test_peer.h"
+#include "transport/peer/peer_connection.h"
 
 namespace memtide {
 namespace {
@@ -204,7 +205,9 @@ TEST_F(PageIoTest, SilentLenderTimesOutAndRecovers) {
   EXPECT_EQ(borrower_.get_lender_events(), (std::vector{LenderEvent::kUnreachable, LenderEvent::kReachable}));
   EXPECT_FALSE(lender_.handle->is_suspect());
   // A probe can be answered before the overdue read, whose connection refuses reads until then.
+  const TimePoint start = Clock::now();
   ASSERT_TRUE(wait_until([&] { return borrower_.read_item(page_, 0, 5) == "bytes"; }));
+  EXPECT_LT(Clock::now() - start, kIdleTimeout / 2) << "only the idle timeout has replaced that connection";
   EXPECT_EQ(borrower_.get_lender_events().size(), 2);
 }
 
