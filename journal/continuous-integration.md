@@ -74,6 +74,8 @@ The same pauses showed that each upgrade closed a descriptor twice: 4 of 8 runs 
 | Waits for a count of requests, with TSan | Each is a hidden bound on throughput. One test took 20 s at a load average of 80, and timed out after 180 s at 200. | With a sanitizer, the default timeout is multiplied by the ratio of runnable to running time of the test's processes, which is 1 on an idle machine. The release build and explicit timeouts count real time. | |
 | The history checker | It let `md I` remove an item in any outage, which needs 32,768 marked items | That transition is deleted | |
 
+A reviewer (a model) that did not write these replacements has accepted them, before the bound of 10 s was added.
+
 The two bounds of `test_wait_bounds.py` stay. They omit waits for a CPU, but cannot tell a SIGSTOP from the blocked worker that they look for.
 
 ### The model test's unreleased pages
