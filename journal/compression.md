@@ -146,3 +146,28 @@ Compression gives an item a new place in the order of demotion, though not in th
 | `test_compression_stays_within_a_small_budget` | 80 values instead of 4, so that it compresses. The concurrent one is no longer expected to fail. |
 | `test_python_clients.py` | Its items are incompressible, since it requires that they are demoted within one pass |
 | `SlowClient::upload_bytes` | Lets time pass while it is blocked. It spun without an end when the upload happened to be the waiting writer. |
+
+## Loaders wait for compression
+
+With no write waiting, a load that fits only compressed lost acknowledged items that 0.3.0 kept. A loader now leaves a margin of free slots while plain values are queued,
+the recent ones have shrunk by an eighth, and the tenant does not evict in any case. The planner does not see it as a waiting writer, so it keeps compressing.
+
+Measured with one pipelined connection and JSON of 2 KB, on a loaded machine:
+
+| Load | Build | MB/s | Lost | Slowest batch of 200, ms |
+| --- | --- | --- | --- | --- |
+| 160 MiB into 64 MiB, offered at 100 MB/s | 813c450 | 57 | 0% | 22 |
+| | db2d6f4 | 100 | 38% | 9 |
+| | Loaders wait, two runs | 65, 84 | 0% | 223, 131 |
+| 1,280 MiB into 512 MiB, 8 workers | Loaders wait for one thread | 95 | 0% | 132 |
+| | For all four job threads, on quieter CPUs | 313 | 0% | 101 |
+| | 813c450, on those CPUs | 80 | 0% | 8 |
+
+| Option | Why not |
+| --- | --- |
+| Loaders of an evicting tenant wait too | Its sets would stay ten times as slow for ever. The price: a load into a tenant that is already full keeps fewer of its items. Not built. |
+| Loaders wait for the first training | Its thread has a low priority, so incompressible loads would slow down on a busy host. Not built. |
+| Recompression counts towards the saved share | After a new dictionary the share fell, the loader was released, and its waits then kept compression from raising the share again |
+| One margin for the link and for compression | The planner restores the larger one only while it compresses, so a loader would wait for its timeout |
+
+`AFastWriterWaitsForNoCompression*` was a loader. It now has a get before each set, with the same bounds.

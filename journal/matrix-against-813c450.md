@@ -215,3 +215,77 @@ Against the earlier tables, which ran on another machine with 6 CPUs, p99 is als
 
 Tried in 64115b2, and reverted: an evicting tenant restores its reserve before it compresses. On a loaded machine, the median reads of `values_200b` fell from 329,000 to 318,000
 (7 runs each), and those of `json_2kb` rose from 97,000 to 104,000 (3 runs each). Both ranges overlap, so it needs a quiet machine to decide.
+
+## The causes of those regressions
+
+Each was found in a trace of the planner's snapshots and jobs, four times a second.
+
+| Row | Cause | Fix |
+| --- | --- | --- |
+| `one_connection`, `values_200b` | The prefill takes half a second, and the first offers arrived after 0.6 to 1.4 s. The first gossip carried the supply from before the first report, which is empty. Each lender's own prefill of 1.6 MiB then counted as a surge, and withdrew its offer for a second. 813c450 lost the same race in 4 of 6 short runs. | The first report renews the supply. A half-empty tenant's lead is at most 8 times its recent growth. |
+| `json_2kb`, `json_100kb` | The prefill was evicted, or demoted plain. Also, a segment was compacted as soon as a quarter of it was compressed, which put its plain rest behind all other work. | [Loaders wait for compression](compression.md#loaders-wait-for-compression), and a started segment is finished first |
+| `full`, `overload` | The same late offers. The reserve was 2 slots, or 6 ms of fills, and grew only after writers had waited. Those waits also dropped survivors. | An evicting borrower's reserve lasts 20 ms |
+
+The market's and the compression's fixes were measured only together: `one_connection` 39,300, `values_200b` 299,000, `json_2kb` 67,000 to 68,700. The first two rows have incompressible values.
+
+Wrong guess: the bound on the lead can apply to every tenant. `SaleTakesMemoryFromAScan` then ends a second later, also with a factor of 16, or with the tenant's live bytes as a further bound.
+
+## After the fixes, at 272836f
+
+The same method, with replicas on. Cells are 813c450 / 272836f. No value was wrong.
+
+| Row | Reads | p99, ms | Failed gets | CPU, s | RSS, MiB | Peer MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `carts_100` | 233,993 / 242,696 | 41 / 23 | 0 / 0 | 25.6 / 24.8 | 586 / 591 | 2,074 / 1,339 |
+| `carts_300` | 310,990 / 245,541 | 2651 / 331 | 181,451 / 0 | 32.7 / 28.6 | 598 / 620 | 4,428 / 3,345 |
+| `full` | 135,973 / 136,823 | 4.3 / 7.8 | 0 / 0 | 21.3 / 19.0 | 386 / 396 | 1,531 / 1,153 |
+| `json_100kb` | 2,144 / 2,085 | 3.8 / 2.3 | 0 / 0 | 9.1 / 8.4 | 232 / 248 | 481 / 518 |
+| `json_2kb` | 66,207 / 67,142 | 3.4 / 1.8 | 0 / 0 | 26.2 / 23.5 | 254 / 270 | 135 / 233 |
+| `link_100mbit` | 136,513 / 81,110 | 5167 / 52 | 122,845 / 0 | 7.8 / 14.3 | 337 / 344 | 65 / 127 |
+| `link_500mbit` | 335,607 / 298,752 | 2584 / 6.5 | 79,792 / 0 | 22.1 / 22.4 | 789 / 783 | 603 / 630 |
+| `link_jitter` | 437,647 / 292,644 | 3322 / 72 | 282,941 / 0 | 16.0 / 18.4 | 787 / 794 | 373 / 1,049 |
+| `link_jitter_single` | 443,348 / 292,112 | 2315 / 153 | 291,226 / 0 | 14.1 / 13.5 | 785 / 792 | 368 / 1,045 |
+| `neighbor` | 104,197 / 92,372 | 149 / 98 | 0 / 0 | 20.3 / 16.7 | 416 / 432 | 1,947 / 2,543 |
+| `one_connection` | 41,684 / 39,136 | 3.2 / 1.5 | 0 / 0 | 9.2 / 9.9 | 383 / 392 | 358 / 370 |
+| `overload` | 171,468 / 153,024 | 2450 / 66 | 107,337 / 0 | 37.3 / 32.1 | 404 / 446 | 4,358 / 4,995 |
+| `pausing_host` | 1,789,314 / 742,686 | 3657 / 182 | 1,666,641 / 0 | 12.8 / 24.7 | 787 / 806 | 319 / 1,749 |
+| `pool` | 38,972 / 39,175 | 1.3 / 1.2 | 0 / 0 | 16.4 / 14.6 | 383 / 390 | 488 / 385 |
+| `roomy` | 102,296 / 102,296 | 5.7 / 4.7 | 0 / 0 | 14.4 / 15.5 | 911 / 924 | 566 / 879 |
+| `values_200b` | 285,677 / 299,045 | 2.8 / 2.7 | 0 / 0 | 18.1 / 19.4 | 382 / 392 | 455 / 389 |
+| `values_200kb` | 2,792 / 2,886 | 8.8 / 2.8 | 0 / 0 | 15.8 / 10.0 | 386 / 394 | 3,065 / 2,588 |
+
+| Still worse | By | Reason |
+| --- | --- | --- |
+| Reads of `values_200b` | 5% | The directories take 6% of the tenant's memory |
+| Reads of `carts_100`, `values_200kb`, `json_2kb` | 4%, 3%, 1% | Not broken down. One run of `carts_100` equals 813c450. `json_2kb` demotes some values plain, and the others drop survivors under load. |
+| Reads of `overload` on a faster machine, where 813c450 fails no get | 13%, in two runs | Reserves take 3% of the memory and garbage 5%. The p99 is 2 to 3 ms, against 390 to 580. |
+| p99 of `full` | 7.8 ms against 4.3 | Not found. The next table has 3.3 to 9.6. |
+| RSS | 3 to 42 MiB | Not examined |
+
+`carts_300` has its p99 when the tenant first overflows: writers wait for compaction until their allowance of 200 ms is used up.
+
+## Replicas off and on, at d6ee1f2
+
+Two alternating runs each, as off / on. No get failed. A third run of each is left out, since the host withheld 40% of the CPU time; with replicas off, it failed 31,430 gets in `overload`.
+
+| Row | Reads | p99, ms | Peer MiB |
+| --- | --- | --- | --- |
+| `carts_100` | 235,019, 236,739 / 236,317, 232,700 | 19, 24 / 41, 11 | 1,543, 1,325 / 1,319, 1,440 |
+| `carts_300` | 240,761, 249,584 / 251,452, 242,700 | 281, 254 / 315, 273 | 3,914, 3,231 / 3,111, 3,641 |
+| `full` | 135,081, 134,239 / 134,508, 135,624 | 9.6, 3.8 / 3.3, 6.2 | 1,153, 1,151 / 1,171, 1,161 |
+| `json_100kb` | 2,104, 2,094 / 2,091, 2,068 | 1.9, 2.2 / 1.9, 2.2 | 523, 499 / 515, 497 |
+| `json_2kb` | 67,268, 67,018 / 67,103, 66,988 | 1.9, 1.9 / 2.0, 1.7 | 200, 209 / 258, 237 |
+| `link_100mbit` | 82,590, 78,192 / 81,137, 81,488 | 76, 95 / 123, 26 | 126, 150 / 136, 128 |
+| `link_500mbit` | 299,433, 296,277 / 300,235, 299,649 | 6.6, 6.1 / 7.3, 6.6 | 576, 631 / 614, 637 |
+| `link_jitter` | 294,704, 295,154 / 293,685, 294,740 | 79, 79 / 83, 85 | 914, 941 / 988, 1,039 |
+| `link_jitter_single` | 296,392, 297,036 / 294,386, 296,878 | 153, 170 / 208, 145 | 891, 930 / 1,068, 1,051 |
+| `neighbor` | 95,687, 94,123 / 94,744, 93,928 | 129, 89 / 106, 89 | 2,670, 2,713 / 2,773, 2,514 |
+| `one_connection` | 39,154, 39,042 / 38,451, 39,367 | 1.6, 1.1 / 1.4, 1.9 | 387, 370 / 346, 375 |
+| `overload` | 177,432, 155,769 / 154,790, 157,429 | 104, 21 / 50, 64 | 5,245, 5,013 / 4,994, 4,572 |
+| `pausing_host` | 736,986, 744,995 / 747,193, 766,664 | 153, 149 / 178, 199 | 1,795, 1,711 / 1,616, 1,601 |
+| `pool` | 39,429, 39,608 / 39,535, 39,457 | 1.2, 1.1 / 1.4, 1.3 | 378, 392 / 398, 391 |
+| `roomy` | 102,296, 102,296 / 102,296, 102,296 | 3.6, 3.7 / 5.6, 5.3 | 604, 617 / 920, 947 |
+| `values_200b` | 301,033, 297,764 / 298,133, 298,717 | 2.7, 3.2 / 3.7, 3.2 | 392, 380 / 366, 388 |
+| `values_200kb` | 2,806, 2,800 / 2,886, 2,909 | 2.5, 2.7 / 3.0, 3.6 | 2,333, 2,561 / 2,442, 2,430 |
+
+Replicas add transfers where memory is idle, as in `roomy`, whose p99 rises by 2 ms. The reads of `values_200kb` rise by 3%, and no others beyond the runs' ranges.

@@ -86,3 +86,52 @@ No thread of the borrower was saturated, and the limit has not been found. 813c4
 | `LocalItemsTakeNoSpaceInARoundOfReads` | 4,000 small items, not 5,000 | Their directories reached the limit of metadata |
 | `StaleValueTest::start_evacuation` | Steps until the first read | It is no longer the first job |
 | `ModelTest.Concurrent*` | Two maintenance threads. The test of dictionaries lets maintenance finish every 100 steps. | Compression takes only spare time |
+| `ModelTest`, a refused `add` of over 4 KiB | Allowed only if the cache counted a store without memory meanwhile | It was allowed always with concurrent workers, and never with interleaved connections, which can evict its first chunks too |
+
+## Later changes
+
+| Change | Gain by itself |
+| --- | --- |
+| While the items fit the floor, compaction precedes demotion and the drop of a clean copy | A busy cleaner's items survive the loss of all lenders (virtual time only) |
+| An evicting borrower's reserve lasts 20 ms of writes | No write waits for a pause of 10 ms (virtual time). It takes 0.4% of the memory in `full`. |
+| Growth counts towards `eviction_share` once a tenant overflows, and keeps a lull from resetting it | Carts had a p99 of 122 ms when their rate rose again, since all garbage down to 1/16 was compacted first. Not measured alone afterwards. |
+| A search for garbage checks only the segments that it returns, and is rarer under load | It was 45% of maintenance on saturated machines, and is 3% with 200 B values on loopback |
+
+With all of them, the 35 workloads of `memtide-sim search --first-seed 3000000 --seeds 40 --max-size 256MiB` miss 0.927 of LRU, against 0.926 (simulated).
+
+The review of four late fixes found no fault. The tests of idle compaction and of fills beside free leased slots are new. The purge of the compression queues changes only a cost, and has no test.
+
+## Against the targets, at 272836f
+
+Measured in one run on a quiet machine, with the setup of the table above and steps of a factor 1.25. The rate is the highest with a p99 under 2 ms, in thousands a second.
+
+| Workload | memtide; hits | memcached; hits | extstore; hits | Ratio | CPU of memtide, lenders, memcached, us | Transferred / written |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 KB carts | 137; 0.57 | 267; 0.59 | 171; 0.15 | 0.51 | 17, 7, 8 | 2.3 |
+| 2 KB Zipf, multi-get of 16 | 300; 0.91 | 732; 0.89 | Under 300; 0.57 | 0.41 | 9, 4, 4 | 2.3 |
+| 2 KB Zipf, single gets (the load generator is the limit) | 90; 0.89 | 90; 0.88 | Under 90; 0.58 | 1.0 | 33, 9, 22 | 4.8 |
+| 2 KB uniform, multi-get of 16 | Under 170; 0.64 | 415; 0.59 | Under 170; 0.17 | Under 0.41 | 15, 7, 5 | 2.3 |
+| 16 KB Zipf | 50; 0.88 | 191; 0.89 | 98; 0.59 | 0.26 | 33, 11, 11 | 2.2 |
+| 16 KB uniform | 73; 0.64 | 143; 0.61 | 114; 0.62 | 0.51 | 46, 18, 16 | 1.9 |
+| 200 KB | 7.6; 0.64 | 18.6; 0.64 | 11.9; 0.46 | 0.41 | 299, 93, 74 | 1.5 |
+
+The target of 0.8 is missed. A request costs the borrower two to four times memcached's CPU, on the same five CPUs. The rates just above these fail on p99 and not on throughput:
+twice the rate fails no get in five rows. The borrower's threads then wait for a CPU, while maintenance still fetches survivors.
+
+| Target | Result |
+| --- | --- |
+| A million gets/s of 1 KB on 16 cores, p99 under 2 ms | 1.9, 1.0 and 1.0 ms, after a first step of 62 ms. 1.5 million has 42 ms. |
+| Demotion on 8 cores: 4 GB/s at 16 KB, 1 GB/s at 200 B | 1.4 to 1.7 and 0.5 to 0.8. A faster machine reaches 2.2 to 2.9 at 16 KB on 5. |
+| At most 1.3 bytes transferred at the highest rate | 1.0 to 1.2 for saturating sets, and 1.3 to 1.45 for gets beyond the sustainable rate |
+| Three times the sustainable rate is no worse than trading off | Missed. Of 1.36 million uniform gets/s, 62% fail, against 25%. Both are far beyond their workers' CPU. Hits are 0.20 against 0.13. |
+| Evicting Zipf sets scale to 8 workers at 70% | 3.6 million/s on 8 CPUs, against 1.3 on 2 (69%) and 0.45 on 1. The cleaner takes 25% to 32% of the CPU. |
+
+**Demotion is limited for each segment, not for each byte.** Nothing is saturated: on 8 CPUs the workers take 2.3, maintenance 2.0 and transfers 1.0, and these threads wait for a CPU for another 1.7.
+Eight lenders instead of four add 8%, and idle CPUs that halt instead of polling 8%. Segments of 256 KiB instead of 1 MiB cut the rate to 0.63 GB/s. In a trace, loaders are blocked half of the time,
+with on average 2 uploads and 0.1 other demotions in progress, so neither the link nor the buffers are the limit. Each segment passes two grace periods and several wakeups, and an upload
+polls two to four times for its grace period. That these delays are the cause is a guess: no change has tested it.
+
+**Carts cannot reach 2 network bytes for each one written** with the memory that the market buys (calculated). The first upload is 1, and remote hits are about 0.6. Compacting a segment that is half garbage
+transfers 2 more for each byte freed. The limit needs segments that are 5/6 garbage, and the market pays for at most 1/8 of garbage. The figure of 3.0 to 3.5 was not measured again.
+
+`src/cache/space` was not reduced.
