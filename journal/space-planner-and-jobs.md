@@ -121,8 +121,8 @@ twice the rate fails no get in five rows. The borrower's threads then wait for a
 | Target | Result |
 | --- | --- |
 | A million gets/s of 1 KB on 16 cores, p99 under 2 ms | 1.9, 1.0 and 1.0 ms, after a first step of 62 ms. 1.5 million has 42 ms. |
-| Demotion on 8 cores: 4 GB/s at 16 KB, 1 GB/s at 200 B | 1.4 to 1.7 and 0.5 to 0.8. A faster machine reaches 2.2 to 2.9 at 16 KB on 5. |
-| At most 1.3 bytes transferred at the highest rate | 1.0 to 1.2 for saturating sets, and 1.3 to 1.45 for gets beyond the sustainable rate |
+| Demotion on 8 cores: 4 GB/s at 16 KB, 1 GB/s at 200 B | 1.1 to 1.7 and 0.5 to 0.8. A faster machine reaches 2.2 to 2.9 at 16 KB on 5. |
+| At most 1.3 bytes transferred at the highest rate | 1.0 to 1.2 for saturating sets, and 1.3 to 1.4 for gets at three times the sustainable rate |
 | Three times the sustainable rate is no worse than trading off | Missed. Of 1.36 million uniform gets/s, 62% fail, against 25%. Both are far beyond their workers' CPU. Hits are 0.20 against 0.13. |
 | Evicting Zipf sets scale to 8 workers at 70% | 3.6 million/s on 8 CPUs, against 1.3 on 2 (69%) and 0.45 on 1. The cleaner takes 25% to 32% of the CPU. |
 

@@ -464,15 +464,22 @@ TEST(CleanerBudgetTest, OverwrittenItemsThatFitTheFloorSurviveTheLossOfAllLender
   }
 }
 
-// With segments of 4 KiB, one search stands for more cleanings than it keeps candidates.
+// The last deletes follow the search for garbage, which stands for all cleanings of the first ones.
 TEST(CleanerBudgetTest, AnIdleCleanerCompactsEverySegmentThatIsHalfGarbage) {
   CacheHarness harness({.page_bytes = 4 * kKiB, .local_pages = 2048});
   TestClient client(harness);
   store_range(client, 0, 40'000, 100);
-  for (uint32_t index = 0; index < 40'000; ++index) {
-    if (index % 4 != 0) client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
-  }
+  const auto delete_items = [&](uint32_t first_index, uint32_t end_index, uint32_t quarter_count) {
+    for (uint32_t index = first_index; index < end_index; ++index) {
+      if (index % 4 < quarter_count)
+        client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+    }
+  };
+  delete_items(0, 600, 3);
+  delete_items(600, 1200, 1);
   harness.advance_time(seconds(1));
+  while (harness.get_counter(Counter::kRelocatedBytes) == 0) ASSERT_TRUE(harness.run_maintenance_step());
+  delete_items(1200, 40'000, 3);
   harness.finish_maintenance();
   const CacheUsage usage = harness.get_usage();
   EXPECT_LT(usage.local_pages - usage.free_local_pages - usage.index_pages,
