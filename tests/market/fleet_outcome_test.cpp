@@ -154,5 +154,21 @@ TEST_P(FleetSearchTest, ReadsNoMoreThanWithTradingOffAndTakesIdleMemoryFirst) {
 // Short workloads, among them those in which trading can gain least, and one that exchanges remote pages.
 INSTANTIATE_TEST_SUITE_P(Seeds, FleetSearchTest, testing::Values(9, 12, 15, 29, 44, 45, 1000145));
 
+// A loop outbids a sale for its pages at three lenders. Deferring its requests would cost 7% more misses.
+TEST(FleetOutcomeTest, ALargeGainWaitsForNoFreshStatementOfSupply) {
+  const Result<bench::Workload> workload = bench::parse_workload(
+      fmt::format(
+          "servers = 5\nidle_age = '2s'\nphase = [{{ name = 'sale', duration = '7s' }}, {{ name = 'both', "
+          "duration = '10s' }}]\n{}{}{}",
+          format_tenant("sale", 0, "rate = 6000\nalpha = 0.9\nkeys = 8000"),
+          format_tenant("loop", 1, "rate = 0\npattern = 'loop'\nkeys = 4500\nphase.both = { rate = 3000 }"),
+          "[[tenant]]\nname = 'lender'\ncount = 3\nservers = '2-4'\nsize = '48MiB'\nfloor = 0\nprefill = "
+          "0\nrate = 0\nkeys = 1\n"),
+      "inline.toml", {});
+  ASSERT_TRUE(workload) << workload.error();
+  const double unlimited_misses = compare_fleet(*workload, {.tracks_refusals = false}).total.fleet;
+  EXPECT_LE(compare_fleet(*workload, {}).total.fleet, 1.03 * unlimited_misses);
+}
+
 }  // namespace
 }  // namespace memtide::sim

@@ -184,7 +184,7 @@ void LocalPool::set_replica_page_count(TenantId tenant, uint32_t page_count) {
 void LocalPool::restore_replica_pages(std::span<const PageIndex>& pages, uint32_t page_count,
                                       TenantId tenant) {
   const uint32_t replica_pages = tenants_.at(tenant).replica_pages;
-  page_count = std::min<size_t>(std::min(page_count, replica_pages), pages.size());
+  page_count = std::min<size_t>({page_count, replica_pages, pages.size()});
   assign_pages(pages, page_count, tenant);
   set_replica_page_count(tenant, replica_pages - page_count);
 }
