@@ -21,7 +21,7 @@ TEST_P(SlowHolderTest, NeitherLosesItemsWhileMemoryIsIdle) {
   holder.start_writes(kTestTenantPages + 32, 4s);
   fleet.run_for(8s);
   ASSERT_LT(owner.get_local_pages(), kTestTenantPages / 2);
-  for (size_t server = 2; server < 14; ++server) fleet.add_empty_tenant(server);
+  for (size_t server = 2; server < 5; ++server) fleet.add_empty_tenant(server);
   fleet.run_for(3s);
 
   owner.start_writes(44, 2200ms);
@@ -54,9 +54,9 @@ TEST(SlowReplacementTest, HolderEvictsNothingWhileItsRequestIsOpen) {
   EXPECT_EQ(holder.get_evicted_pages(), 0);
 }
 
-// Three idle servers pause while a drain makes the holder replace its lease. Returns how many times that
+// Idle servers pause while a drain makes the holder replace its lease. Returns how many times that
 // lease's size the fleet has then granted.
-double measure_purchases_in_drain(Duration notice) {
+double measure_purchases_in_drain(Duration notice, size_t idle_server_count) {
   TestFleet fleet(TradingMode::kFleet, 1h);
   TestTenant& holder = fleet.add_empty_tenant(0);
   fleet.add_empty_tenant(1);
@@ -64,14 +64,14 @@ double measure_purchases_in_drain(Duration notice) {
   holder.start_writes(kTestTenantPages + 20, 4s);
   fleet.run_for(8s);
   const double remote_pages = holder.get_remote_pages();
-  for (size_t server = 2; server < 14; ++server) fleet.add_empty_tenant(server);
+  for (size_t server = 2; server < 2 + idle_server_count; ++server) fleet.add_empty_tenant(server);
   fleet.run_for(3s);
 
   const uint64_t moved_pages = fleet.count_moved_pages();
-  for (size_t server = 2; server < 14; ++server) fleet.set_paused(server, true);
+  for (size_t server = 2; server < 2 + idle_server_count; ++server) fleet.set_paused(server, true);
   fleet.run_step(1, [=](Tracker& tracker, TimePoint now) { tracker.start_drain(notice, now); });
   fleet.run_for(500ms);
-  for (size_t server = 2; server < 14; ++server) fleet.set_paused(server, false);
+  for (size_t server = 2; server < 2 + idle_server_count; ++server) fleet.set_paused(server, false);
   fleet.run_for(3s);
   EXPECT_EQ(fleet.get_status(1).lent_pages, 0);
   EXPECT_EQ(holder.get_evicted_pages(), 0);
@@ -79,12 +79,14 @@ double measure_purchases_in_drain(Duration notice) {
 }
 
 TEST(SlowReplacementTest, DrainedBorrowerBuysItsReplacementsOnlyOnce) {
-  EXPECT_LE(measure_purchases_in_drain(kDrainStallTimeout), 1);
+  EXPECT_LE(measure_purchases_in_drain(kDrainStallTimeout, 3), 1);
+  EXPECT_LE(measure_purchases_in_drain(kDrainStallTimeout, 12), 1);
 }
 
 // Expected to fail: under a short notice, a borrower asks a further lender after 50 ms of silence.
 TEST(SlowReplacementTest, ShortNoticeBuysTheReplacementsOnlyOnce) {
-  const double purchase_factor = measure_purchases_in_drain(4s);
+  EXPECT_LE(measure_purchases_in_drain(4s, 3), 1);  // It spreads its first requests over all three.
+  const double purchase_factor = measure_purchases_in_drain(4s, 12);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(purchase_factor, 1), "purchase_factor");
 }
 

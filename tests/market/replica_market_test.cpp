@@ -137,5 +137,29 @@ TEST_F(ReplicaMarketTest, ABorrowerGrowsIntoThePagesOfItsOwnReplicas) {
   EXPECT_EQ(borrower_.get_evicted_pages(), 0);
 }
 
+TEST_F(ReplicaMarketTest, ReplicasYieldToFirstCopiesAtTheLimitOnLenders) {
+  borrower_.enable_replicas();
+  for (size_t server = 1; server <= 48; ++server) {
+    lenders_.push_back(&fleet_.add_empty_tenant(server));
+    fleet_.reload_tenant(*lenders_.back(),
+                         [](TenantSettings& settings) { settings.floor_pages = kTestTenantPages - 8; });
+  }
+  const auto count_lenders = [&] {
+    return std::ranges::count_if(lenders_, [&](const TestTenant* lender) {
+      const StatusSnapshot status = fleet_.get_status(lender->get_server_index());
+      return status.lent_pages + status.replica_pages > 0;
+    });
+  };
+  fleet_.run_for(5s);
+  fleet_.reserve_pages(borrower_, kTestTenantPages + (20 * 8));
+  fleet_.run_for(15s);
+  EXPECT_EQ(count_lenders(), 32);
+  EXPECT_GT(get_borrower().replica_pages, 0);
+  fleet_.reserve_pages(borrower_, kTestTenantPages + (32 * 8));
+  fleet_.run_for(15s);
+  EXPECT_EQ(get_borrower().remote_pages, 32 * 8);
+  EXPECT_EQ(count_lenders(), 32);
+}
+
 }  // namespace
 }  // namespace memtide

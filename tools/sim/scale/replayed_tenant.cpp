@@ -165,7 +165,8 @@ FleetModel make_fleet_model(const bench::Workload& workload, uint32_t overhead_p
          .settings = {.size_pages = static_cast<uint32_t>(tenant.size_bytes / workload.page_bytes),
                       .floor_pages = static_cast<uint32_t>(tenant.floor_bytes / workload.page_bytes),
                       .weight = tenant.weight,
-                      .idle_age = workload.idle_age},
+                      .idle_age = workload.idle_age,
+                      .uses_replicas = workload.uses_replicas},
          .seed = tenant.seed,
          .make_model = [&, overhead_pages](const PageFlow& flow) {
            return std::make_unique<ReplayedTenant>(workload, tenant, overhead_pages, flow);

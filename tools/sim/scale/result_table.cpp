@@ -33,6 +33,7 @@ nlohmann::ordered_json summarize_trading(const FleetModel& model, const RunResul
           {"refused_percent", 100 * divide_or_zero(result.refused_requests, result.requests)},
           {"requests_per_server_second", result.requests / server_seconds},
           {"replica_requests_per_server_second", result.replica_requests / server_seconds},
+          {"peak_lender_replica_requests_per_second", result.peak_replica_requests},
           {"replicated_percent", 100 * divide_or_zero(result.replica_pages, result.remote_pages)},
           {"largest_lease_percent", 100 * divide_or_zero(result.largest_lease_pages, result.remote_pages)},
           {"max_lenders", result.max_lender_count},

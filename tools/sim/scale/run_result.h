@@ -54,6 +54,7 @@ struct RunResult {
   double refused_requests = 0;
   double peak_lender_requests = 0;  // In one second, with those for replicas.
   double replica_requests = 0;
+  double peak_replica_requests = 0;
   // Summed over the seconds.
   double remote_pages = 0;
   double replica_pages = 0;

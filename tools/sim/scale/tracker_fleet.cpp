@@ -201,6 +201,7 @@ void ScaleServer::sample_counters(double seconds) {
   result_.requests += request_count;
   const double replica_request_count = get_increase(&TrackerCounters::replica_requests_received);
   result_.replica_requests += replica_request_count;
+  result_.peak_replica_requests = std::max(result_.peak_replica_requests, replica_request_count);
   result_.peak_lender_requests =
       std::max(result_.peak_lender_requests, request_count + replica_request_count);
   result_.remote_pages += status.lent_pages;
@@ -236,6 +237,7 @@ void ScaleServer::add_to_result(RunResult& result) {
   result.messages += result_.messages;
   result.requests += result_.requests;
   result.replica_requests += result_.replica_requests;
+  result.peak_replica_requests = std::max(result.peak_replica_requests, result_.peak_replica_requests);
   result.remote_pages += result_.remote_pages;
   result.replica_pages += result_.replica_pages;
   result.largest_lease_pages += result_.largest_lease_pages;
