@@ -6,7 +6,7 @@ still had 84% and 0.14. The targets are under 25% and under 0.05 cores, with no 
 ## Reproducing it
 
 `memtide-sim workload`, whose caches are ideal LRUs, had 5.5% refused for the main job on 100 servers. `memtide-sim run` on 16 servers had few refusals. It takes real caches
-and a fleet larger than a server's sample of offers: `tests/sim/workloads/scarce_fleet.toml`, 2 minutes of CPU. The counts below start at 10 s, as idle memory runs out, and
+and a fleet larger than a server's sample of offers: `tests/sim/workloads/scarce_fleet.toml` at db2d6f4, 2 minutes of CPU. The counts below start at 10 s, as idle memory runs out, and
 came from a temporary log of each outcome. The command's own totals also include the prefill, in which all tenants fill within milliseconds and 11,780 requests are refused.
 That burst is not fixed.
 
@@ -62,6 +62,34 @@ A tenant counts as filled after misses by its counters since its start, so carts
 
 Replaced tests: the four of `RefusalHistory` in `herding_test.cpp`, which pinned the former scores and exempted live pages.
 
+## Asking only with a good chance
+
+`scarce_fleet.toml` now has 72 servers and the main job's order of phases, and reproduces the share in the simulator too. Without its `link`, `memtide-bench run` takes it. A log of each outcome showed that **a request is triggered by
+the very staleness that defeats it**: a buyer asks when its rising bid passes a price up to a second old, which has risen too, or when it sees the few pages that all of that lender's borrowers see. A pause lowers the number
+of such requests, and not their share. Standing orders were not built: an order that is never filled is a refusal under another name.
+
+| Simulated, from `donor_surge` on; cumulative | Refused, of all | Thousands of reads |
+| --- | --- | --- |
+| Before | 218 of 375 | 581.2 |
+| For a minute after a refusal, ask only within 110 ms of the lender's statement | 130 of 396 | 581.3 |
+| No offers of one or two pages, and a bid of 1.15 times the price | 33 of 111 | 581.7 |
+| 1.3 times | 25 of 113 | 581.7 |
+| One request of a server at a lender; gossip does not undo what a renewal has said | 11 of 82 | 581.5 |
+
+That version (5ff9495) was wrong for fast surges, where a second's wait is a tenth of the misses: `cliff` read 292 and 565 thousand, and `batch_and_sale` 266 and 292. The wait was the cause, and the margin was not.
+So the rule now spares a request that gains over 1% of its tenant's gets; 0.5% and 2% gave the same. With that bound it also applies to live pages before any refusal.
+
+| Measured on 8 CPUs, one run each, from `donor_surge` on | Refused, of all | Surging server's control thread, cores | Thousands of reads |
+| --- | --- | --- | --- |
+| 72 servers, db2d6f4 | 225 of 383, 59% | 0.014 to 0.018 | 584 |
+| 72 servers, c3489f9 | 15 of 61, 25% | 0.019 to 0.020 | 594 |
+| The main job at its full rates on 8 servers, c3489f9, on a busy machine | 13 of 27, 48% | 0.016 to 0.026 | |
+
+Other runs of the 72 read 583 to 593 thousand, with and without the rule. An intermediate build on a starved machine had 41% refused, as prices swung tenfold. The 8 servers' requests all fell in `triple_load`, in whose first
+second every price triples. So **the aim of 25% is only just met, and not everywhere**. The control thread's 0.07 cores on real machines did not occur on loopback: at 0.026, 30% was system calls and 14% the shadow queue, and no other function had 4%.
+
+The first remote page comes 6.5 s into the main job's surge, and that looks like need and not delay: the tenants start 22% empty beside neighbors with idle pages, which go first, and at most 0.1% of that phase's misses are evictions.
+
 ## The five workloads that 0.3.0 made worse
 
 | Thousands of reads | `uneven_shortage` | `no_idle_memory` | `near_fit` | `cliff` | `batch_and_sale` |
@@ -75,6 +103,7 @@ Replaced tests: the four of `RefusalHistory` in `herding_test.cpp`, which pinned
 | Real processes (measured, one run): 898d004 | 258 | 230 | 68 | 180 | 187 |
 | With that change | 258 | 223 | 75 | 192 | 209 |
 | And with the new space manager | 256 | 226 | 75 | 218 | 214 |
+| c3489f9, two runs | 256, 255 | 224, 224 | 75, 74 | 191, 199 | 200, 200 |
 
 The first two evicted in LRU order whenever they held items older than `idle_age`, although those still earned hits and so were not cold to the market. Requiring only that no reuse lies beyond the held bytes failed
 `ColdItemsAreEvictedBeforeYoungOnes`. `cliff` and `batch_and_sale` pay for the protection of the pages that are younger than an unread write, which [stays](main-job-division.md). The loss of `near_fit` is in

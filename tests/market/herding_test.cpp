@@ -184,6 +184,14 @@ TEST(HerdingTest, ABidNeedsAMarginOverTheStatedPrice) {
   EXPECT_FALSE(history.is_marginal({.price = kColdPrice, .idle_pages = 3}, kCreditPrice, kNow));
 }
 
+TEST(HerdingTest, OnlyALargeFleetAvoidsPromotionsAtAHostWithFewIdlePages) {
+  const TenantState tenant{.settings = {.size_pages = 100}};
+  EXPECT_TRUE(is_filling_host({.idle_pages = 59}, 10, tenant, 64));
+  EXPECT_FALSE(is_filling_host({.idle_pages = 59}, 10, tenant, 63));
+  EXPECT_FALSE(is_filling_host({.idle_pages = 60}, 10, tenant, 64));
+  EXPECT_FALSE(is_filling_host({.idle_pages = 59, .replica_pages = 1}, 10, tenant, 64));
+}
+
 TEST(HerdingTest, TimeoutsAreNoRefusals) {
   RefusalHistory history;
   for (int index = 0; index < 10; ++index) {

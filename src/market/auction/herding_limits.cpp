@@ -136,6 +136,12 @@ void remove_rare_replica_offers(std::vector<Offer>& offers, uint32_t member_coun
   if (host_count < kMinCommonOfferCount && random() % member_count >= host_count) offers.clear();
 }
 
+bool is_filling_host(const Supply& supply, uint32_t page_count, const TenantState& tenant,
+                     uint32_t member_count) {
+  return member_count >= kMinHerdingMemberCount && supply.replica_pages == 0 &&
+         supply.idle_pages < page_count + (tenant.settings.size_pages / 2);
+}
+
 void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,
                    TimePoint now) {
   if (member_count < kMinHerdingMemberCount) return;

@@ -81,6 +81,12 @@ void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count);
 // wait. Erases all offers with a probability that rises as such servers become rare.
 void remove_rare_replica_offers(std::vector<Offer>& offers, uint32_t member_count, std::mt19937_64& random);
 
+// True in a large fleet for a host that is running out of idle pages, so that `page_count` replicas there
+// should not replace pages under notice. Ordinary requests prefer the larger offers, which would otherwise
+// outlast the rest and draw a herd.
+bool is_filling_host(const Supply& supply, uint32_t page_count, const TenantState& tenant,
+                     uint32_t member_count);
+
 struct OfferBuyer {
   uint64_t seed = 0;  // Differs between all tenants of the fleet.
   uint32_t size_pages = 0;

@@ -109,6 +109,11 @@ uint32_t promote_replicas(Market& market, const TenantAccount& account, std::spa
     const auto is_busy = [&](const ReplicaLease& other) {
       return other.tenant == state.id && other.lender == lender && other.has_open_request;
     };
+    const auto is_filling = [&](const ReplicaLease& other) {
+      return other.lender == lender &&
+             is_filling_host(other.lender_supply, pages.size(), state, market.get_member_count());
+    };
+    if (first_lender != 0 && std::ranges::any_of(replica_leases, is_filling)) continue;
     if (std::ranges::any_of(replica_leases, is_busy)) {
       deferred_pages += pages.size();
       continue;
