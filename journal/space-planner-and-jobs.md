@@ -131,7 +131,7 @@ Eight lenders instead of four add 8%, and idle CPUs that halt instead of polling
 with on average 2 uploads and 0.1 other demotions in progress, so neither the link nor the buffers are the limit. Each segment passes two grace periods and several wakeups, and an upload
 polls two to four times for its grace period. That these delays are the cause is a guess: no change has tested it.
 
-**Carts cannot reach 2 network bytes for each one written** with the memory that the market buys (calculated). The first upload is 1, and remote hits are about 0.6. Compacting a segment that is half garbage
-transfers 2 more for each byte freed. The limit needs segments that are 5/6 garbage, and the market pays for at most 1/8 of garbage. One run with replicas on, on a shared machine, measured 3.58, and 1.01 for writes that are never read.
+**Carts cannot reach 2 network bytes for each one written** with the memory that the market buys (calculated). The first upload is 1, and remote hits are 0.35. Compacting a segment that is half garbage
+transfers 2 more for each byte freed. The limit needs segments that are 3/4 garbage, and the tenant holds only a third more than its live bytes. One run with replicas on, on a shared machine, measured 3.58, and 1.01 for writes that are never read.
 
 `src/cache/space` was not reduced.
