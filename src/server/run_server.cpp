@@ -1,9 +1,12 @@
 #include "server/run_server.h"
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstring>
 
@@ -32,6 +35,13 @@ void conserve_address_space() {
   pthread_attr_setstacksize(&attributes, kLimitedStackBytes);
   pthread_setattr_default_np(&attributes);
   pthread_attr_destroy(&attributes);
+}
+
+// Otherwise the arena or a client's socket could get the number of stderr, and with it the log.
+bool open_closed_standard_descriptors() {
+  return std::ranges::all_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, [](int descriptor) {
+    return fcntl(descriptor, F_GETFD) >= 0 || open("/dev/null", O_RDWR) == descriptor;
+  });
 }
 
 // A startup error is for a terminal, so it is plain text instead of a log line.
@@ -129,6 +139,8 @@ int run_upgraded_server(UniqueDescriptor file, const std::filesystem::path& conf
 }  // namespace
 
 int run_server(const std::filesystem::path& config_path) {
+  if (!open_closed_standard_descriptors())
+    return report_failure("stdin, stdout or stderr is closed, and /dev/null cannot be opened", kExitFailure);
   const sigset_t signals = block_signals({SIGHUP, SIGINT, SIGTERM, SIGURG, UpgradeQueue::kSignal});
   // The write fails instead.
   for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
