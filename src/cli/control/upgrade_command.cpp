@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "admin/reports.h"
 #include "cli/common/commands.h"
@@ -16,13 +17,24 @@ using nlohmann::json;
 
 // For the list of servers and for the status requests around an upgrade, which take no time.
 constexpr Duration kMaxStatusTimeout = std::chrono::seconds(10);
+constexpr Duration kStatusRetryInterval = std::chrono::milliseconds(50);
 
 // An error without a status means that the server has not answered.
 bool is_refusal(const std::string& error) { return error.find("(HTTP ") != std::string::npos; }
 
+// A server that starts empty closes its admin port first.
+Result<json> wait_for_status(const ClientOptions& client, const NodeIdentity& server) {
+  const TimePoint deadline = Clock::now() + client.http.timeout;
+  while (true) {
+    Result<json> status = fetch_status(client, server);
+    if (status || Clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(kStatusRetryInterval);
+  }
+}
+
 std::string describe_unanswered_upgrade(const ClientOptions& client, const NodeIdentity& server,
                                         const json& previous_status) {
-  const Result<json> status = fetch_status(client, server);
+  const Result<json> status = wait_for_status(client, server);
   if (!status) return "the server does not answer, so check its log";
   if (status->at("incarnation") != previous_status.at("incarnation"))
     return "the server has started empty, and its log has the cause";
