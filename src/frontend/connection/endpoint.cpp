@@ -107,7 +107,8 @@ void Endpoint::close_idle_tls_connections() {
 SavedEndpoint Endpoint::save_connections() const {
   SavedEndpoint saved{.accepted_count = tenant_.accepted_connections.get_value(),
                       .recent_deletes = tenant_.recent_deletes.save_entries(),
-                      .flush_time = tenant_.recent_deletes.get_flush_time()};
+                      .flush_time = tenant_.recent_deletes.get_flush_time(),
+                      .start_time = tenant_.start_time};
   saved.connections.reserve(tenant_.count_open_connections());
   for (const auto& group : groups_) group->save_connections(saved.connections);
   return saved;
@@ -117,6 +118,7 @@ SavedEndpoint Endpoint::save_connections() const {
 // input.
 void Endpoint::restore_connections(const SavedEndpoint& saved) {
   set_held(true);
+  tenant_.start_time = saved.start_time.value_or(tenant_.start_time);
   tenant_.accepted_connections.add(saved.accepted_count);
   tenant_.recent_deletes.restore_entries(saved.recent_deletes);
   tenant_.recent_deletes.record_flush(saved.flush_time);

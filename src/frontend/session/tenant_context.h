@@ -72,7 +72,7 @@ class TenantContext {
 
   const std::shared_ptr<Cache> cache;
   const uint32_t page_bytes;
-  const TimePoint start_time = Clock::now();
+  TimePoint start_time = Clock::now();  // An upgrade keeps it.
   // Runs a step that is too long for a worker.
   std::function<void(std::function<void()>)> post_task = [](const std::function<void()>& task) { task(); };
   std::vector<WorkerCounters> worker_counters;

@@ -125,13 +125,16 @@ struct SavedListener {
 };
 
 struct SavedEndpoint {
-  void visit_state(auto& visit) { visit(listeners, connections, accepted_count, recent_deletes, flush_time); }
+  void visit_state(auto& visit) {
+    visit(listeners, connections, accepted_count, recent_deletes, flush_time, start_time);
+  }
 
   std::vector<SavedListener> listeners;
   std::vector<SavedConnection> connections;
   uint64_t accepted_count = 0;
   std::string recent_deletes;  // These two are of RecentDeletes.
   TimePoint flush_time = TimePoint::min();
+  std::optional<TimePoint> start_time;  // Of the tenant.
 };
 
 }  // namespace memtide
