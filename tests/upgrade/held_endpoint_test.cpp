@@ -1,4 +1,5 @@
 // Hands connections from one endpoint to another in one process, while remote reads wait at a gate.
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "tests/frontend/endpoint_fixture.h"
@@ -78,6 +79,18 @@ TEST_F(HeldEndpointTest, RegisteredWritesFinishBeforeTheHandover) {
   set_held(false);
   EXPECT_EQ(first_.receive_until("HD\r\n"), "VA 1\r\nr\r\nHD\r\n");
   EXPECT_EQ(second_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "HD\r\nEN\r\nMN\r\n");
+}
+
+// Expected to fail: registrations are not saved, and a loader that outruns its link always has some.
+TEST_F(HeldEndpointTest, ADelayedLoaderDoesNotPreventTheHandover) {
+  suspend_client(first_);
+  first_.send_bytes("ms k 1 q\r\nv\r\n");
+  ASSERT_TRUE(wait_for_pending_writes(1));
+  set_held(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_busy_connections(), 0), "count_busy_connections");
+  gate_.is_open = true;
+  set_held(false);
+  EXPECT_EQ(first_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 1\r\nr\r\nVA 1\r\nv\r\nMN\r\n");
 }
 
 TEST_F(HeldEndpointTest, AWriteThatIsAbandonedInThePausePrecedesItsRetry) {

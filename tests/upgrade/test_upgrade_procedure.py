@@ -1,6 +1,7 @@
 """The commit point of `memtide upgrade`, its configuration, its signals, and `--fleet`."""
 
 import json
+import os
 
 import pytest
 
@@ -63,7 +64,7 @@ def test_a_failure_after_the_commit_starts_empty(fleet):
     connection = store_cart(server)
     incarnation = server.get_status()["incarnation"]
     install_wrapper(server, serve="damage_state(state)")
-    assert "keeps serving" not in server.run_command("upgrade", expected_code=1).stderr
+    assert "has started empty" in server.run_command("upgrade", expected_code=1).stderr
     server.wait_until_healthy()
     assert server.get_status()["incarnation"] != incarnation
     assert connection.is_closed()
@@ -127,3 +128,19 @@ def test_a_fleet_upgrade_stops_at_the_first_failure(fleet):
     assert [connection.get_value(b"cart") for connection in connections] == [b"book"] * 3
     third.kill()
     assert "Nothing has changed" in first.run_command("upgrade", "--fleet", expected_code=2).stderr
+
+
+def test_the_uptime_continues(fleet):
+    [server] = start_servers(fleet, "home")
+    connection = store_cart(server)
+    wait_until(lambda: connection.get_statistic("uptime") >= 2, "an uptime of 2 s")
+    upgrade_server(server)
+    assert connection.get_statistic("uptime") >= 2
+
+
+def test_neither_the_pool_nor_a_socket_replaces_a_closed_standard_descriptor(fleet):
+    server = fleet.add_server("home", make_tenant("carts", "16MiB"), trading=TRADING)
+    server.command_prefix = ["sh", "-c", 'exec "$@" <&- 2>&-', "sh"]
+    fleet.start()
+    upgrade_server(server)
+    assert [os.readlink(f"/proc/{server.process.pid}/fd/{descriptor}") for descriptor in (0, 2)] == ["/dev/null"] * 2
