@@ -448,6 +448,12 @@ Failed gets of running servers: 159019. Wrong values: 0 in 76694995 gets. Audit:
 The question: what does a connection of a failing machine look like from the server, and which of these ends the failures: shedding, the threads' scheduling, fewer packets, or fewer lenders?
 One machine cannot answer it, because the cause involves the tunnels' CPU time and the hosts' pauses. With 32 there are 8 surging machines, so two variants can run at once and then swap.
 
+[The answer](overloaded-connections.md#the-rule-for-clients-that-fill-their-misses) is mostly shedding. Fewer lenders were not tried. The runs took 74 core-hours.
+
+Two whole jobs then compared replicas, at 426aacd8 with the first version of that rule. With `replicas = "auto"` the fleet read 25.6 million and 0.9 million gets failed. With `"off"` it read 27.3 million and 1.9 million failed,
+but the hosts stole 21% to 33% instead of 15% to 27%, so this does not show a gain. It shows the loss of two lenders: no miss had the cause `lender_lost` with replicas, against 7% to 8% without.
+In `spike`, a surging machine sent 22 instead of 14 MB/s. The replicas were gone by the end of `healed`, when the sale had taken the idle memory.
+
 ## 400 machines
 
 The questions: does run 1's fleet, unchanged from 813c450's, now read at most 0.65 of trading off with no failed get, and what is its largest wait? Only the full size has a borrower with

@@ -42,7 +42,7 @@ In the first run without it, the read gate happened to shed in time. Simulated, 
 
 I first blamed the bytes for `large_hits`. A trace of the samples showed the client's limit.
 
-## Open: clients that limit their unanswered requests
+## Clients that limit their unanswered requests
 
 Such a client queues the rest itself. If it reaches its limit within about 0.2 s, the server sees a pipeline of bounded depth. The main job's client is of this kind, and so is `link_100mbit`
 with two connections (simulated: 25,000 to 91,000 failed gets).
@@ -59,6 +59,53 @@ pipeline and of a pause, and does not cure a server that is short of CPU. Measur
 
 My guess, not tested: a shed get causes a fill, whose upload costs as much CPU as the read did. Then demotion and read-backs have to yield while connections are overloaded.
 At the row's own rate no build had a failed get, and the machine's load hid any difference.
+
+### The rule for clients that fill their misses
+
+No server can tell such a client from a bounded pipeline: both send a request for each reply. But it can tell what a miss costs. A client that has stored an absent key after its miss
+has a database, so shedding gives it what a local cache would. A reader of carts fills nothing, and keeps today's exemption, which remains a known issue.
+
+By Little's law, the main job's client falls behind once the mean latency exceeds its window: 2,048 requests, or about 54 ms. Machines failed from a mean of 46 ms in the server, and not below 41.
+So the rule integrates the time with late requests, less all other time, and sheds everything from 200 ms of that until it is 0. A slight overload then sheds for a small share of the time.
+Shedding a random share of the gets was not built: a round would still wait for its slowest lender.
+
+Measured on 32 machines, in `triple_load` of a main job whose earlier phases were shortened to 60 s. Within a series, the variants ran at once on the 8 surging machines and then rotated, so that
+each ran once on each machine. Series are not comparable, since the hosts stole 4% to 52% of a machine's CPU. Figures are for each machine.
+
+| Series | Variant | Machines with failed gets | Failed gets, mean | Shed gets | Misses |
+| --- | --- | --- | --- | --- | --- |
+| 1 | No rule | 3 | 133,000 | 2,000 | 973,000 |
+| 2 | Only the waits for lenders count as late (16 runs) | 6 | 124,000 | 11,000 | 964,000 |
+| 3 | Also the waits for the worker, from 500 ms | 1 | 12,000 | 35,000 | 1,013,000 |
+| 3 | The same from 200 ms | 0 | 0 | 63,000 | 1,038,000 |
+| 4 | The same | 2 | 106,000 | 69,000 | 1,131,000 |
+| 4 | Also the waits for space and for other writes (kept) | 1 | 19,000 | 92,000 | 1,129,000 |
+
+That machine had 46% of its CPU stolen, and 52% in the row above. Series 3 and 4 also have cheaper searches for garbage.
+
+- Wrong guess: that a late connection waits for lenders. It executes a batch in slices of 100 µs, and spends as long between those.
+- Wrong guess: that shedding relieves the machine at once. Each shed get causes a fill, and fills then waited for the cleaner for up to a quarter of the connections' time.
+- Lateness from half of `read_timeout` shed about as much on the fastest machines as the kept rule does on the slowest. It was tried in one run.
+- Doubling the shedding when an overload returns was not tried. It would leave a full link idle for most of the time.
+
+### Cheaper remote hits
+
+A profile of `triple_load` had 29% of the machine in the workers, 17% in the tunnel, 15% in the load, 13% in maintenance and 18% idle. Two parts were waste: the searches for garbage took 6%, and
+the workers' prefetches 3.5%, since the scan for remote reads also loaded each local value. Nearly every remote hit had two packets of its own, because a borrower has 16 to 21 lenders.
+`CoalescingPageReader` therefore starts the reads of all of a worker's connections together. This is series 1 without its machine that lost 34% to 50% of its CPU. Each row adds to the one above it.
+
+| Change | Mean latency in the server, ms | Failed gets of all 7 | Cores of maintenance |
+| --- | --- | --- | --- |
+| None | 39.1 | 636,000 | 0.42 |
+| Fewer searches, and no prefetch of local values in the scan | 38.5 | 715,000 | 0.30 |
+| Reads start four times in a round trip (kept) | 34.9 | 77,000 | 0.31 |
+| Twice in a round trip | 33.5 | 166,000 | 0.31 |
+
+The differences in latency are about as large as the hosts' noise. The last row raised the mean of all 8 in `second_wave` from 7 to 10 ms. The prefetch was not measured by itself.
+On loopback, with 2 workers on 8 CPUs and three alternating runs, coalescing alone gave 1.06, 1.16 and 1.20 times the saturated multi-gets of `memtide-bench throughput remote` at 0, 50 and 500 µs.
+Its rows at fixed rates were at 0.91 to 1.09.
+
+A scheduler slice of 200 µs for the workers changed nothing on two machines: they still waited for a core as long as they ran.
 
 ## Tests
 
