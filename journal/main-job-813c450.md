@@ -1,6 +1,6 @@
 # The main job at 813c450, on 400 machines
 
-Release 0.3.0, measured on real processes in one run. It is the baseline of [the later runs](main-job-runs.md).
+Release 0.3.0, measured on real processes in one run. It is the baseline of [the later runs](main-job-runs.md), and of [the next on 400 machines](main-job-400.md).
 
 3,000 tenants of 128 MiB, with incompressible values of 2 KiB and default settings. The 500 surging tenants are on 100 machines of 4 cores, and
 300 machines of 2 cores lend. Each machine also runs its tenants' open-loop load, with 4 connections for a surging tenant. A get fails after 2 s. Traffic goes through

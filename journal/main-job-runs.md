@@ -1,7 +1,6 @@
 # The main job after the collapse of 813c450
 
-On 100 machines, 17f0424 reads 0.64 of what trading off reads, where 813c450 read 0.96 on 400, and the limit is 0.53. No value was wrong, and the audit was exact.
-The aim of no failed get is **missed**: 2.3 million timed out, all in `triple_load`. [The last section](#100-machines-17f0424) has its table.
+These are the runs on 4 to 100 machines that led to [the one on 400](main-job-400.md). On 100 machines, [17f0424](#100-machines-17f0424) read 0.64 of what trading off reads, and 2.3 million gets timed out.
 
 ## The questions
 
@@ -453,8 +452,3 @@ One machine cannot answer it, because the cause involves the tunnels' CPU time a
 Two whole jobs then compared replicas, at 426aacd8 with the first version of that rule. With `replicas = "auto"` the fleet read 25.6 million and 0.9 million gets failed. With `"off"` it read 27.3 million and 1.9 million failed,
 but the hosts stole 21% to 33% instead of 15% to 27%, so this does not show a gain. It shows the loss of two lenders: no miss had the cause `lender_lost` with replicas, against 7% to 8% without.
 In `spike`, a surging machine sent 22 instead of 14 MB/s. The replicas were gone by the end of `healed`, when the sale had taken the idle memory.
-
-## 400 machines
-
-The questions: does run 1's fleet, unchanged from 813c450's, now read at most 0.65 of trading off with no failed get, and what is its largest wait? Only the full size has a borrower with
-300 lenders to choose from, the market's scarcity among 500 buyers, and the slowest of 100 surging machines. Afterwards, groups of 16 of the same machines answer whether replicas hide the loss of a lender or a rack on real links.

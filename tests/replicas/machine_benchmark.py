@@ -17,8 +17,10 @@ from support.processes import wait_until
 
 MACHINES_PER_RACK = 4
 PEER_PORT = 7400
+ADMIN_PORT = 7401
 VALUE_BYTES = 4000
 KEY_COUNT = 600_000  # 2.3 GiB, in a tenant of 1 GiB. They are loaded at --rate.
+CLIENT_COUNT = 32  # Each has one batch in flight, and must keep up at a round trip of several milliseconds.
 FAULT_SECONDS = 15  # Leases expire after 8 s.
 
 
@@ -28,6 +30,8 @@ def add_server(fleet: Fleet, arguments: argparse.Namespace) -> Server:
               if arguments.index % 2 == 0 else make_tenant("idle", "7GiB", floor="64MiB"))
     return fleet.add_server(host, tenant, node={
         "peer_listen": f"0.0.0.0:{PEER_PORT}", "peer_advertise": f"{host}:{PEER_PORT}",
+        # `memtide reserve` reads the lenders' status.
+        "admin_listen": f"0.0.0.0:{ADMIN_PORT}", "admin_advertise": f"{host}:{ADMIN_PORT}",
         "seeds": [f"{seed}:{PEER_PORT}" for seed in arguments.hosts[:2]],
         "rack": f"rack-{arguments.index // MACHINES_PER_RACK}", "cluster_key_file": str(arguments.key_file.resolve())})
 
@@ -37,7 +41,7 @@ def sleep_until(unix_time: float) -> None:
 
 
 def measure_borrower(server: Server, arguments: argparse.Namespace) -> None:
-    with start_reads(server, KEY_COUNT, VALUE_BYTES, rate=arguments.rate, pipeline=16) as history:
+    with start_reads(server, KEY_COUNT, VALUE_BYTES, rate=arguments.rate, clients=CLIENT_COUNT, pipeline=16) as history:
         sleep_until(arguments.fault_at - 1)
         tenant, lost_count = server.get_tenant_status(TENANT), count_lost_items(server)
         start_time = time.monotonic()
