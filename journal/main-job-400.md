@@ -4,7 +4,7 @@ The questions: does run 1's fleet, unchanged from 813c450's, now read at most 0.
 300 lenders to choose from, the market's scarcity among 500 buyers, and the slowest of 100 surging machines. Afterwards, groups of 16 of the same machines answer whether replicas hide the loss of a lender or a rack on real links.
 
 Measured on real processes, once. The fleet, the workload and the method are those of [813c450](main-job-813c450.md), with default settings, so with replicas. Trading off ran afterwards on the same
-100 surging machines. The hosts stole 9% to 14% of their CPU, as they did then. The two runs took 230 core-hours, after [a rehearsal on 32 machines](main-job-runs.md#32-machines-why-gets-fail-in-triple_load).
+100 surging machines. The hosts stole 9% to 14% of their CPU, as they did then. The two runs took 220 core-hours, after [a rehearsal on 32 machines](main-job-runs.md#32-machines-why-gets-fail-in-triple_load).
 
 ## Against 813c450
 
@@ -20,7 +20,7 @@ Measured on real processes, once. The fleet, the workload and the method are tho
 | | 50790213 | 0 | 0 | 0 | 0 | 0 | 0 | 7 | |
 | p99 of the median one, ms | 813c450 | 32 | 37 | 323 | 145 | 2,450 | 1,020 | 2,250 | |
 | | 50790213 | 19 | 20 | 25 | 25 | 48.8 | 39 | **289** | |
-| | Its bound | 46 | 44 | 40 | 46 | 49.3 | 46 | 68 | |
+| | Its bound | 46 | 44 | 40 | 46 | 49.2 | 46 | 68 | |
 | Of the 90% one | 813c450 | 2,060 | 2,850 | 3,050 | 3,120 | 6,780 | 3,460 | 2,920 | |
 | | 50790213 | 100 | 95 | 91 | 123 | **149** | 104 | **1,393** | |
 | | Its bound | 120 | 129 | 114 | 129 | 129 | 132 | 164 | |
@@ -48,7 +48,27 @@ Six machines lost some of their links, so every audit was incomplete, and the re
 - **The rest is probably the cleaner's budget, which was not isolated.** In `triple_load`, a surging machine's live bytes fell from 1.88 to 1.73 GB while its borrowed bytes fell by 0.02. On 100 machines, 17f0424 read its segments back, and reached 0.64.
 - **Before `triple_load`,** `donor_surge` has 8.7 of the 15 million above the limit, which there already takes the busy tenants' protected pages.
 - **Latency: many lenders.** The median surging machine had 47 of them, and one had 87. Replies are in order, so each lender's pause delays every connection. Preferring the lenders of a server's other tenants was not tried.
-- **The control thread** of a surging machine took 0.06 to 0.11 cores, against 0.05 to 0.23. That is no longer lease requests: it sent about 15 of them in the last 50 s.
+- **The control thread** of a surging machine took 0.06 to 0.11 cores, against 0.05 to 0.23. That is no longer lease requests: it sent under 20 of them in the last 50 s.
+
+## The loss of a lender or a rack, on 16 machines
+
+`replicas.machine_benchmark` at 66c85df5, on fresh machines of 4 cores in 4 racks. Eight borrowers each read 2.3 GiB in a tenant of 1 GiB. Each row is one run, on other machines than its neighbors. The targets are
+under 1% of misses in any second, and under 0.1% of lost items. A borrower is *complete* if its `rack_survival_share` was 1 before the fault.
+
+| Load | Fault | Complete, of the survivors | Their worst second; items lost | The others' |
+| --- | --- | --- | --- | --- |
+| 32 clients, the fault 140 s after the start | A rack crashes | 3 of 6 | 0; none | 3% to 16%; 3% to 8% |
+| | A rack is cut off | 5 of 6 | **1.0% to 2.8%**; none | 11%; 1% |
+| | A rack crashes, with replicas off | | | 11%; 11% to 12% |
+| 4 clients, 105 s | A rack crashes | 3 of 6 | Up to 0.2%; none | 6% to 11%; up to 9% |
+| | A rack is cut off | 4 of 6 | Up to 0.1%; none | 6% to 10%; 6% to 9% |
+| | A lender freezes | 7 of 8 | Up to 0.01%; none | 0; none |
+
+Complete replicas lost no item. But 10 of 32 borrowers were not complete, with shares of 0.80 to 0.97. Those were the slowest machines, which probably had no spare CPU or link for the copies.
+Why a cut-off rack cost over 1% in a second at the higher load is not measured. Four clients could not keep up with 20,000 gets/s at this round trip, so they acted as a closed loop of 2,000 to 22,000.
+
+Three earlier attempts failed before the fault, since the benchmark's admin ports listened on loopback. `memtide reserve` then cannot confirm the leases at their lenders, and reports that the tenant
+"has gained no idle memory", which is misleading.
 
 ## The report
 
