@@ -93,6 +93,8 @@ The 38.9 ms were one stall of 80 ms, whose cause was not found. Five further win
 
 A drain of 20 GiB of replicated pages, under 50,000 gets a second, took 0.26 s, with no miss and a longest get of 4.4 ms (one run, on shared cores).
 
+[The run on 16 machines](main-job-400.md#the-loss-of-a-lender-or-a-rack-on-16-machines) has the losses on real links.
+
 ### Cost without faults
 
 Rows of the matrix, with and without `replicas = "off"`, side by side on 4 CPUs each: medians of three runs. On that machine the p99 of one configuration varied by up to 80 times.
