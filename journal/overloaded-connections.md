@@ -83,6 +83,8 @@ each ran once on each machine. Series are not comparable, since the hosts stole 
 
 That machine had 46% of its CPU stolen, and 52% in the row above. Series 3 and 4 also have cheaper searches for garbage.
 
+- Wrong guess: that a fill proves a database. A session store also writes after a miss, and one long multi-get of its sessions was shed. A request that arrived after the lateness began must now be late too,
+  which was added after the runs on real machines. A session store that stays late is still shed.
 - Wrong guess: that a late connection waits for lenders. It executes a batch in slices of 100 µs, and spends as long between those.
 - Wrong guess: that shedding relieves the machine at once. Each shed get causes a fill, and fills then waited for the cleaner for up to a quarter of the connections' time.
 - Lateness from half of `read_timeout` shed about as much on the fastest machines as the kept rule does on the slowest. It was tried in one run.

@@ -274,6 +274,15 @@ TEST_F(OverloadTest, AnOldFillOrAWriteWithoutAMissShedsNothing) {
   EXPECT_EQ(count_misses(), 0);
 }
 
+TEST_F(OverloadTest, ABatchThatFollowsANewSessionKeepsItsHits) {
+  send_fill();
+  await_replies();
+  run_open_loop(400, 20ms);
+  await_replies();
+  EXPECT_GT(max_latency_, 1s);
+  EXPECT_EQ(count_misses(), 0);
+}
+
 // Known issue: the rest of the backlog is in the client, so the server sees a pipeline of bounded depth,
 // whose misses may be lost carts.
 TEST_F(OverloadTest, AClientThatLimitsItsUnansweredGetsIsShed) {

@@ -14,7 +14,7 @@ constexpr int kOverloadTimeouts = 20;
 // Shedding extends the overload by this multiple of the time that the shed input has queued. So it ends if
 // less than an eighth of the time is spent like that, as in occasional pauses.
 constexpr int kExtensionFactor = 8;
-// In read timeouts. One wait counts as one at most, so that a pause or a large multi-get sheds nothing.
+// In read timeouts. One wait counts as one at most, so that a pause sheds nothing.
 constexpr int kMaxLateTimeouts = 4;
 
 }  // namespace
@@ -30,9 +30,11 @@ void BacklogMonitor::update_late_time(const QueueState& queue) {
   const Duration elapsed = queue.now - std::exchange(check_time_, queue.now);
   if (queue.is_late() && queue.is_remote_bound) {
     const Duration max_late_time = kMaxLateTimeouts * queue.read_timeout;
+    if (late_time_ == Duration()) late_start_time_ = queue.now;
     late_time_ = std::min(late_time_ + std::min(elapsed, queue.read_timeout), max_late_time);
-    is_catching_up_ |=
-        late_time_ == max_late_time && fill_time_ > queue.now - (kOverloadTimeouts * queue.read_timeout);
+    // One batch is no overload, however long it takes. A request that has followed it must be late too.
+    is_catching_up_ |= late_time_ == max_late_time && queue.arrival_time >= late_start_time_ &&
+                       fill_time_ > queue.now - (kOverloadTimeouts * queue.read_timeout);
     return;
   }
   // Requests that are late without lenders show that the connection has not caught up.

@@ -69,8 +69,9 @@ class BacklogMonitor {
   TimePoint overload_end_time_ = TimePoint::min();
   TimePoint shedding_time_ = TimePoint::min();  // The latest.
 
-  Duration late_time_{};  // The recent time with late, remote-bound requests, less all other time.
-  TimePoint check_time_;  // The latest.
+  Duration late_time_{};       // The recent time with late, remote-bound requests, less all other time.
+  TimePoint late_start_time_;  // When it last rose from 0.
+  TimePoint check_time_;       // The latest.
   TimePoint fill_time_ = TimePoint::min();  // Likewise.
   bool is_catching_up_ = false;             // All gets are shed until `late_time_` is 0.
 };
