@@ -26,6 +26,7 @@ The largest compiler process had 649 MiB, which set the allowance of 1 GiB for e
 | Compilers with `SCHED_IDLE`, each build with all jobs, and the tests beside them | No core is idle while a build remains, and the tests preempt the compilers | Taken. Ninja 1.11 has no jobserver, so the kernel is the job pool. |
 | One pytest worker for two cores, and no batches | 17 workers instead of 3 on 32 cores, and 2 instead of 1 on 2 cores | Taken |
 | The fault tests first | Avoids a long tail, but 17 racing fleets would need 80 cores with TSan | Replaced: they are mixed with the first 60% of the others, in a fixed order |
+| The two longest process tests first | Not measured by itself. With TSan they take 208 and 225 s of a suite of 310 s. | Taken |
 | No TSan for seven long suites with one thread | Single tests of `CapacityTest` took up to 68 s under load | Taken. Six of them pass with a `pthread_create` that ends the process. `DifferentialTest` starts memcached, so only its source was checked. |
 | Fuzzers share the ASan build | Saves 1,020 s. But the counters slow two simulator tests by 31% and 57%, which extrapolates to 1,100 to 1,700 s for both suites. | Tried and undone: the added time is on the critical path, and in tests with timeouts |
 | One precompiled header for the sanitizer builds | 2.5 to 1.4 s and 3.7 to 3.3 s for two files; about 500 to 1,500 s in all, extrapolated | Not taken. It shortens only steps that run in the tests' idle time. |
