@@ -14,7 +14,7 @@ bring back an old value, on either side, through evictions, crashes, upgrades an
 | Fetch and delete in one round trip, then execute | A reset or an upgrade between the two replies loses the only copy. |
 | **Fetch if absent, store, delete at the source, then execute** | Chosen. The source never has an outdated item, so nothing records the written keys. A write of an absent key takes two round trips. |
 
-A waiting request has changed nothing, so an upgrade carries no warming state: the new process decodes the input again.
+A waiting request has changed nothing, so an upgrade carries only [whether the cutover has passed](warm-from-check.md): the new process decodes the input again.
 
 **Copies in flight.** A table of cancellations was the first design. It is not needed: fetches and deletes share one connection, and no reply is read while
 earlier values are being stored. So a copy lands before the write that would have cancelled it, or is dropped with its connection at a failure or the end.

@@ -42,17 +42,15 @@ RunningTenant::~RunningTenant() {
   resources_.maintenance.cancel_job(*job_);
 }
 
-void RunningTenant::apply_endpoint_config(const TenantConfig& config) {
+void RunningTenant::apply_endpoint_config(const TenantConfig& config, bool resumes_warming) {
   managed_->apply_config(config);
-  const bool is_first_config = !endpoint_;
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, managed_->get_cache());
   } else if (config != endpoint_config_) {
     endpoint_->update_config(config);
   }
   if (config.warm_from != endpoint_config_.warm_from) {
-    // A tenant starts with items only after an upgrade.
-    replace_warming(config, is_first_config && get_cache().get_usage(Clock::now()).item_count > 0);
+    replace_warming(config, resumes_warming);
   } else if (warming_ && config != endpoint_config_) {
     warming_->update_config(config);
   }

@@ -41,8 +41,9 @@ class RunningTenant {
   Cache& get_cache() const { return *managed_->get_cache(); }
   ManagedCache& get_managed_cache() const { return *managed_; }
 
-  // Opens or updates the endpoint, unless it already has `config`.
-  void apply_endpoint_config(const TenantConfig& config);
+  // Opens or updates the endpoint, unless it already has `config`. `resumes_warming` is the previous
+  // program's has_passed_cutover.
+  void apply_endpoint_config(const TenantConfig& config, bool resumes_warming = false);
   // See TenantEndpoint::release_addresses.
   void release_addresses(const ListeningSockets& next);
   // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
@@ -53,6 +54,10 @@ class RunningTenant {
   LatencyByTier get_latency() const { return endpoint_ ? endpoint_->get_latency() : LatencyByTier(); }
   std::optional<WarmingStatus> get_warming_status() const {
     return warming_ ? std::optional(warming_->get_status()) : std::nullopt;
+  }
+  // Whether `warm_from` has admitted requests. Until then, the cache has only copies, which may be outdated.
+  bool has_passed_cutover() const {
+    return warming_ && warming_->get_port()->get_need() != WarmingPort::Need::kAll;
   }
   Duration get_maintenance_cpu_time() const { return job_->get_cpu_time(); }
   const ObservedPageTransfer& get_transfer() const { return managed_->get_transfer(); }

@@ -106,6 +106,7 @@ std::map<std::string, SavedEndpoint> TenantSet::save_endpoints(const TenantSocke
   for (const auto& [id, tenant] : tenants_) {
     SavedEndpoint& endpoint = saved[tenant->get_name()] = tenant->get_endpoint().save_connections();
     endpoint.listeners = save_listeners(sockets.at(tenant->get_name()));
+    endpoint.has_passed_cutover = tenant->has_passed_cutover();
   }
   return saved;
 }
@@ -119,7 +120,7 @@ Result<> TenantSet::restore_endpoints(const Config& config,
     RunningTenant* running = find_tenant(tenant.name);
     if (running == nullptr || !saved.contains(tenant.name))
       return make_error("the state lacks tenant {:?}", tenant.name);
-    running->apply_endpoint_config(tenant);
+    running->apply_endpoint_config(tenant, saved.at(tenant.name).has_passed_cutover);
   }
   const std::unique_ptr<ThreadPause> pause = resources_.frontend.pause_threads();
   for (const auto& [id, tenant] : tenants_) {

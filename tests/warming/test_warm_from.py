@@ -154,6 +154,16 @@ def test_upgrade_continues_warming_and_a_dump(fleet, memcached):
     assert sorted(key for key in listed_keys if key != b"b") == sorted([*keys, b"a"])
 
 
+def test_upgrade_before_the_cutover_keeps_no_outdated_copy(fleet, memcached):
+    source = connect_client(memcached.endpoint)
+    assert source.set("a", b"old")
+    server = start_server(fleet, warm_from=memcached.address)
+    wait_until(lambda: get_warming(server)["copied_items"] > 0, "a copy")
+    upgrade_server(server)
+    assert source.set("a", b"new")
+    assert server.connect("carts").get("a") == b"new"
+
+
 def test_memcached_tool_dumps_both_tiers(remote_tenant):
     items = remote_tenant.store_remote_items() | {"local": b"value"}
     assert remote_tenant.server.connect("shop").set("local", b"value")

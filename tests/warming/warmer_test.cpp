@@ -310,6 +310,17 @@ TEST_F(WarmerTest, CopiesFromBeforeTheSourcesLastWriteAreDiscardedAtTheCutover) 
   }
 }
 
+TEST_F(WarmerTest, OutdatedCopiesAreDiscardedEvenIfAnErrorFollowsTheStatistics) {
+  simulation_.start_warmer();
+  simulation_.run_ticks(5);
+  ASSERT_EQ(get_local_value("k"), "10");
+  simulation_.ask_source("incr k 1\r\n");
+  simulation_.injected_reply = "SERVER_ERROR out of memory\r\n";
+  EXPECT_EQ(simulation_.exchange("mg k v\r\n"), "EN\r\n");
+  simulation_.run_ticks(10);
+  EXPECT_EQ(simulation_.exchange("mg k v\r\n"), "VA 2\r\n11\r\n");
+}
+
 TEST_F(WarmerTest, SourceInUsePostponesTheCopyAndLaterWritesAreCounted) {
   simulation_.start_warmer();
   simulation_.run_ticks(5);

@@ -84,6 +84,7 @@ bool WarmingSimulation::execute_at_source(size_t choice, size_t max_bytes) {
   connection->replies += is_refused
                              ? "BUSY currently processing crawler request\r\n"
                              : connection->session->send_request(connection->requests.substr(0, max_bytes));
+  connection->replies += std::exchange(injected_reply, {});
   connection->requests.erase(0, max_bytes);
   ++source_exchange_count;
   return true;

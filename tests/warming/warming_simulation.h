@@ -51,6 +51,7 @@ class WarmingSimulation final : private WarmingHost {
   WarmingSettings settings{.timeout = kTimeoutTickCount * kWarmingTickInterval,
                            .bytes_per_second = kMiB,
                            .max_value_bytes = 20'000};
+  std::string injected_reply;  // Follows the source's next replies, once.
   bool is_source_paused = false;
   bool refuses_connections = false;
   bool refuses_dumps = false;

@@ -126,7 +126,7 @@ struct SavedListener {
 
 struct SavedEndpoint {
   void visit_state(auto& visit) {
-    visit(listeners, connections, accepted_count, recent_deletes, flush_time, start_time);
+    visit(listeners, connections, accepted_count, recent_deletes, flush_time, start_time, has_passed_cutover);
   }
 
   std::vector<SavedListener> listeners;
@@ -135,6 +135,7 @@ struct SavedEndpoint {
   std::string recent_deletes;  // These two are of RecentDeletes.
   TimePoint flush_time = TimePoint::min();
   std::optional<TimePoint> start_time;  // Of the tenant.
+  bool has_passed_cutover = false;      // See RunningTenant::has_passed_cutover.
 };
 
 }  // namespace memtide

@@ -24,7 +24,7 @@ class TenantWarming final : private WarmingHost {
 
   // It may outlive this object.
   std::shared_ptr<WarmingPort> get_port() const;
-  // Call once all workers use the port. With `is_resumed`, the cache is from before an upgrade.
+  // Call once all workers use the port. For `is_resumed`, see Warmer::Start::kResumed.
   void start_warming(bool is_resumed);
   // For the same source.
   void update_config(const TenantConfig& config);

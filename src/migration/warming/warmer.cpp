@@ -177,9 +177,15 @@ void Warmer::process_bytes(std::string_view bytes) {
     if (recorded) continue;
     // The values of this read are dropped, so its jobs repeat their requests.
     std::ranges::move(replies.jobs, std::back_inserter(queued_jobs_));
-    if (!sent_requests_.empty() && sent_requests_.front().type == SentRequest::Type::kInvalidation)
-      return end_warming("an invalidation has failed: " + recorded.error());
-    return fail_link(recorded.error());
+    const auto handle_error = [this, error = recorded.error()] {
+      is_updating_cache_ = false;
+      if (!sent_requests_.empty() && sent_requests_.front().type == SentRequest::Type::kInvalidation)
+        return end_warming("an invalidation has failed: " + error);
+      fail_link(error);
+    };
+    // Later statistics would not show those writes again.
+    is_updating_cache_ = replies.has_outdated_copies;
+    return replies.has_outdated_copies ? host_.clear_cache(handle_error) : handle_error();
   }
   answered_jobs_ = std::move(replies.jobs);
   apply_replies(std::move(replies));

@@ -25,7 +25,7 @@ class Warmer {
  public:
   enum class Start : uint8_t {
     kNew,      // It empties the cache, whose items may be older or newer than the source's.
-    kResumed,  // After an upgrade, the cache is what an earlier Warmer of this source has left.
+    kResumed,  // After an upgrade: an earlier Warmer of this source has passed the cutover with this cache.
     kEnded,
   };
 
