@@ -93,7 +93,7 @@ points. [Scale](../docs/scale.md) has the run on real machines.
 
 ## One tenant against LRU (simulated)
 
-The [search for losses](../docs/workloads.md#the-search-for-losses) at commit `4601156`, on seeds that were not used for tuning:
+The [search for losses](../tools/README.md#the-search-for-losses) at commit `4601156`, on seeds that were not used for tuning:
 
 ```sh
 build/bin/memtide-sim search --first-seed 1000000 --seeds 1000 --max-size 16GiB --memory 20GiB --check

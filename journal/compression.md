@@ -171,3 +171,35 @@ Measured with one pipelined connection and JSON of 2 KB, on a loaded machine:
 | One margin for the link and for compression | The planner restores the larger one only while it compresses, so a loader would wait for its timeout |
 
 `AFastWriterWaitsForNoCompression*` was a loader. It now has a get before each set, with the same bounds.
+
+## Figures of release 0.2.0
+
+Measured on real processes over loopback, on a busy 32-core AMD EPYC, with `memtide-bench density`.
+
+Release 0.2.0, which compressed on each set, also measured these. Its median over ten corpora was 4.1 by pool, and 3.4 over the five that were not used for tuning.
+
+| Corpus | Content and source | By pool |
+| --- | --- | --- |
+| `manual` | The HTML pages of `postgresql-doc-15` | 4.6 |
+| `catalog` | The JSON documents of PokeAPI/api-data up to 200 KB, without white space | 14.7 |
+| `fragments` | The HTML sections of `python3.11-doc` | 5.9 |
+| `carts` | As php-memcached compresses it by default | 2.0 |
+
+The sale:
+
+```sh
+build/bin/memtide-bench run bench/workloads/corpora/real-value-sale.toml --corpus-directory DIRECTORY --sequential
+```
+
+A tenant of 24 MiB in a fleet of 64 MiB reads 190 MiB of `carts`, `fragments`, `manual` and `catalog`, with a Zipf exponent of
+0.9. The table has release 0.2.0's database reads in one run, relative to one memcached with all of the fleet's peak resident memory.
+
+| memtide | Steady state: the last 20 s | The whole sale of 60 s, from an almost empty cache |
+| --- | --- | --- |
+| Neither trading nor compression | 1.11 | 1.08 |
+| Trading | 0.53 | 0.64 |
+| Compression | 0.10 | 0.37 |
+| Both | **0.04** | 0.33 |
+| Both, and the client compresses as php-memcached does | 0.13 | 0.64 |
+
+With source files in place of the last three corpora, background compression read as much as compression on each set, and 0.5% more in a fleet of 20 MiB.

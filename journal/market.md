@@ -265,3 +265,27 @@ memcached in all of them, and captured 95.9% or more of the optimum's gain in 17
 `near_fit` captures about 80%. Its tenants need 74 pages where the optimum has 71, and those with 20 KB values keep whole
 pages as segments. They also exchange about 12 pages several times in 16 s, although their curves are equal. That costs 1 to 3
 points, as mode `local` shows. Noise in curves of only 5,000 keys is the likely cause, which I did not isolate.
+
+## Random fleets before 0.4.0 (simulated)
+
+`memtide-sim search fleet`:
+
+| `--first-seed 3000000 --seeds 500`, before 0.4.0 | |
+| --- | --- |
+| Fleets that read at most 1.01 times as much as with trading off, plus 0.1% of the gets | 499 |
+| Fleets in which a tenant lost young items while idle pages were on offer | 0 |
+| Reads against trading off, geometric mean | 0.35 |
+| Share of the optimum's gain: median, and first quartile | 100.0%, 97.3% |
+| Hits that tenants lose for every 100 that others gain | 1.7 |
+
+## 1,000 servers before 0.3.0 (simulated)
+
+`memtide-sim market --servers 1000 --seconds 900` ([model](../tools/README.md#the-market-at-full-size)):
+
+| | memtide | Central allocator | MemExchange model |
+| --- | --- | --- | --- |
+| Database reads, as a share of static allocation's | 0.542 | 0.548 | 0.552 |
+| Pages moved for each page of net change | 1.09 | 1.21 | 1.30 |
+| Pages that reverse direction in a minute | 0.015% | 0.040% | 0.150% |
+| Messages sent per server and second | 19 | | 68,620 |
+| Most requests at one lender in one second | 58 | | 160,481 |

@@ -53,3 +53,18 @@ Under single gets the server had 0.72 s of user time and 3.23 s of system time, 
 
 From the injection to the output that named it, once each, with two servers on loopback under constant gets: a lender paused for 40 of
 every 50 ms, 3.2 s; a killed server, under 0.1 s; a flush, 0.1 s; a recall, 1.0 s; a hot key, 2.0 s.
+
+## Cost
+
+The request states and arrival times take about 20 ns for each turn of a connection, measured in a loop. They read no clock of their own.
+
+The causes and the histograms add these instructions to the worker, in user space. They were counted with callgrind over 1,000
+requests of each kind, with 100-byte values in a 64 MiB tenant, and vary by about 1% between runs. A single get spends four fifths
+of its CPU time in the kernel. Remote reads, and the 10 s after `stats hotkeys`, have not been measured.
+
+| Request | Instructions for each key | Of which added |
+| --- | --- | --- |
+| One get | 4,470 | 3.1% |
+| 32 gets that hit | 1,197 | 0.3% |
+| 32 gets that miss | 744 | 2.7% |
+| 32 sets | 3,720 | 0.2% |
