@@ -134,3 +134,35 @@ borrowed values through one worker thread, and 4% to a third of its gets timed o
 `large/neighbor_latency` (`--systems fleet --threads 3`) fills a 16 GiB tenant with 500,000 sets per second and then lends
 its pages. In three runs on an idle 32-core AMD EPYC VM, the slowest get of another tenant on that server took 8, 11 and
 114 ms during the fill, with a p99 of 0.5 to 0.9 ms, and at most 3.2 ms while pages were lent.
+
+## The data path
+
+Measured with `memtide-bench throughput`, on real processes over loopback, on a VM with 32 AMD EPYC cores.
+
+Release 0.2.0 had these ratios to memcached 1.6.18 with 16 pipelined commands. From 100 KB up, both servers copy a value once, in the kernel.
+
+| | 10 B | 100 B | 1 KB | 10 KB | 100 KB | 1 MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mg` | 2.33 | 2.30 | 1.67 | 1.27 | 1.07 | 1.02 |
+| `ms` | 3.33 | 3.65 | 3.28 | 3.23 | 1.01 | 1.13 |
+
+
+### Overflow to lenders
+
+Saturating writers (`remote --filter overflow --systems memtide --baseline OLD`, at commit `14f2b97`) overflow 894 MB/s of new 1 KB items,
+854 MB/s of new 32 KB items, and 206 MB/s with 32 KB overwrites and gets. The last is 0.67 of 0.1.0's rate. That commit has no
+[pacing](../docs/flow-control.md) and no TLS. Items are evicted when demotion or new leases lag behind the writes.
+
+
+### Measured only for release 0.1.0
+
+These suites have not been repeated with the present cache and transport. Figures are at commit `de5b1b5`.
+
+| Suite and options | Result |
+| --- | --- |
+| `connections --duration 400ms` | From 100 to 10,000 connections, 1.2 to 1.4 times memcached on unpipelined gets and 2.9 to 3.0 times on multi-gets of 32 |
+| `threads --systems memtide,canned --duration 300ms --repeats 2` | 8 threads serve 10.3 million keys/s in multi-gets, at 61% efficiency. The canned server, which stores nothing, reaches 63%. |
+| `size --systems memtide --max-memory 32GiB --duration 500ms` | A multi-get costs 0.68 µs a key at 1 GiB and 0.73 µs at 32 GiB. Larger tenants have not been run. |
+| `latency --duration 2s --repeats 7` | p99 equals memcached's at low rates (348 µs), and is 631 µs against 2,982 µs at 70% of memcached's maximum |
+| `remote --filter " us," --duration 500ms` | Saturated remote multi-gets, with the lenders' CPU, are 1.2 times as cheap as memcached's local ones |
+| `remote --filter own --systems memtide --repeats 5 --duration 500ms` | 100,000 remote reads/s raise a lender's own p99 by 11% on shared cores, and not at all on its own |

@@ -80,3 +80,5 @@ Miss ratios on the real traces, in one pass from an empty cache:
 | `orm-busy`, 2 KiB values | 16 MiB and 32 MiB borrowed | 5.48% | 5.31% |
 | `web07`, 2 KiB values | 8, 16, 32 MiB | 38.32, 32.56, 27.71% | 38.01, 32.65, 27.81% |
 | `web07`, 16 KiB values | 16, 32, 64 MiB | 48.18, 43.20, 38.31% | 46.07, 41.96, 37.72% |
+
+The table "One tenant against LRU" in docs/benchmarks.md was simulated at 09d8275.
