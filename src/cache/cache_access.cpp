@@ -44,7 +44,8 @@ OperationResult CacheAccess::execute_operation(const Operation& operation) {
     command_executor_.execute_command(operation, result);
   }
   WriteState& write_state = context_.write_state;
-  if (operation.opcode <= Opcode::kTouch) write_state.write_run = {.retrieval_time = context_.now};
+  if (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch)
+    write_state.write_run = {.retrieval_time = context_.now};
   if (result.status != Status::kNeedsRemoteRead && result.status != Status::kWouldBlock) {
     if (write_state.wait_start) context_.space.get_wait_queue().end_turn(*write_state.wait_start);
     state_.finish_operation();

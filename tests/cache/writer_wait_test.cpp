@@ -27,6 +27,8 @@ class Connection {
 
   void queue_get(uint32_t index) { requests_.push_back({Opcode::kGet, index, harness_.get_time()}); }
   void queue_set(uint32_t index) { requests_.push_back({Opcode::kSet, index, harness_.get_time()}); }
+  // As `mn` and the binary no-op, which end a batch of quiet writes.
+  void queue_no_op() { requests_.push_back({Opcode::kNone, 0, harness_.get_time()}); }
   uint32_t take_new_index() { return first_index_ + item_count_++; }
   void queue_fill() {
     const uint32_t index = take_new_index();
@@ -193,6 +195,15 @@ TEST_F(WriterWaitTest, ALoaderLosesNothingAndDelaysNoOtherConnection) {
   EXPECT_GT(first_.blocked_time, seconds(7));
   EXPECT_EQ(second_.max_latency, Duration());
   EXPECT_EQ(first_.count_lost_items() + second_.count_lost_items(), 0);
+}
+
+TEST_F(WriterWaitTest, ALoadWithANoOpAfterEachBatchLosesNothing) {
+  for (int count = 0; count < 6000; ++count) {
+    first_.queue_set(first_.take_new_index());
+    if (count % 100 == 0) first_.queue_no_op();
+  }
+  run_for({}, [](int64_t) {});
+  EXPECT_EQ(first_.count_lost_items(), 0);
 }
 
 TEST_F(WriterWaitTest, ALoadThatFollowsARetrievalLosesNothing) {
