@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <stdexcept>
 #include <system_error>
+#include <thread>
 #include <utility>
 
 namespace memtide {
@@ -17,6 +18,8 @@ namespace {
 constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 does not define.
 // A collapse fails with EAGAIN while another thread faults a page of the range in.
 constexpr int kMaxCollapseAttemptCount = 16;
+// So does the split of a huge page. MADV_REMOVE then only zeroes its part of that page, and reports success.
+constexpr int kMaxRemovalAttemptCount = 16;
 
 char* align_to_huge_page(char* address) {
   return address + (-reinterpret_cast<uintptr_t>(address) % kHugePageBytes);
@@ -29,6 +32,11 @@ void collapse_huge_page(char* address) {
   for (int count = 0; count < kMaxCollapseAttemptCount; ++count) {
     if (madvise(address, kHugePageBytes, kCollapseAdvice) == 0 || errno != EAGAIN) return;
   }
+}
+
+bool has_allocated_bytes(int descriptor, off_t start_offset, off_t end_offset) {
+  const off_t data_offset = lseek(descriptor, start_offset, SEEK_DATA);
+  return data_offset >= 0 && data_offset < end_offset;
 }
 
 }  // namespace
@@ -90,8 +98,20 @@ void PageArena::populate_pages(PageIndex first_page, uint32_t page_count) const 
 // Marking all pages below it too keeps the arena in few mappings, of which a process has a limited number.
 void PageArena::discard_pages(PageIndex first_page, uint32_t page_count) const {
   if (file_.is_private) return;
-  if (!has_file()) madvise(base_, get_page(first_page + page_count) - base_, MADV_NOHUGEPAGE);
-  madvise(get_page(first_page), uint64_t{page_count} * page_bytes_, has_file() ? MADV_REMOVE : MADV_DONTNEED);
+  char* const start = get_page(first_page);
+  char* const end = get_page(first_page + page_count);
+  if (!has_file()) {
+    madvise(base_, end - base_, MADV_NOHUGEPAGE);
+    madvise(start, end - start, MADV_DONTNEED);
+    return;
+  }
+  for (int count = 0; count < kMaxRemovalAttemptCount; ++count) {
+    if (madvise(start, end - start, MADV_REMOVE) != 0 ||
+        !has_allocated_bytes(file_.descriptor, start - base_, end - base_)) {
+      return;
+    }
+    std::this_thread::yield();
+  }
 }
 
 }  // namespace memtide

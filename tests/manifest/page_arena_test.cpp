@@ -6,10 +6,18 @@
 
 #include <cstring>
 
+#include "tests/manifest/removal_faults.h"
+
 namespace memtide {
 namespace {
 
 constexpr uint32_t kPageCount = 8;
+
+int64_t get_file_bytes(const PageArena& arena) {
+  struct stat status{};
+  EXPECT_EQ(fstat(arena.get_descriptor(), &status), 0);
+  return status.st_blocks * S_BLKSIZE;
+}
 
 TEST(PageArenaTest, AnotherMappingSeesThePagesAndAPrivateOneCannotChangeThem) {
   const PageArena arena(kMiB, kPageCount, ArenaFile::create_shared(kPageCount * kMiB));
@@ -25,15 +33,19 @@ TEST(PageArenaTest, AnotherMappingSeesThePagesAndAPrivateOneCannotChangeThem) {
 
 TEST(PageArenaTest, DiscardingFreesTheMemoryOfTheFile) {
   const PageArena arena(kMiB, kPageCount, ArenaFile::create_shared(kPageCount * kMiB));
-  const auto get_file_bytes = [&] {
-    struct stat status{};
-    EXPECT_EQ(fstat(arena.get_descriptor(), &status), 0);
-    return status.st_blocks * S_BLKSIZE;
-  };
   arena.populate_pages(0, 6);
-  EXPECT_EQ(get_file_bytes(), 6 * kMiB);
+  EXPECT_EQ(get_file_bytes(arena), 6 * kMiB);
   arena.discard_pages(2, 4);
-  EXPECT_EQ(get_file_bytes(), 2 * kMiB);
+  EXPECT_EQ(get_file_bytes(arena), 2 * kMiB);
+}
+
+TEST(PageArenaTest, DiscardingRepeatsARemovalThatHasFreedNoMemory) {
+  const PageArena arena(kMiB, kPageCount, ArenaFile::create_shared(kPageCount * kMiB));
+  arena.populate_pages(0, 6);
+  inject_removal_failures(3);
+  arena.discard_pages(2, 2);
+  inject_removal_failures(0);
+  EXPECT_EQ(get_file_bytes(arena), 4 * kMiB);
 }
 
 TEST(PageArenaTest, AFileOfAnotherSizeIsRefused) {
