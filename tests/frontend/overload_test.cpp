@@ -283,6 +283,22 @@ TEST_F(OverloadTest, ABatchThatFollowsANewSessionKeepsItsHits) {
   EXPECT_EQ(count_misses(), 0);
 }
 
+// Known issue: a get waits for two round trips, which exceed read_timeout although the link is mostly idle.
+TEST_F(OverloadTest, ASessionStoreKeepsItsHitsAtALongRoundTrip) {
+  const auto run_sessions = [&](bool has_new_sessions) {
+    for (int millisecond = 0; millisecond < 2000; ++millisecond) {
+      next_read_delay_ = 30ms;
+      if (has_new_sessions && millisecond % 100 == 0) send_fill();
+      run_open_loop(1, 1ms);
+    }
+    await_replies();
+    return count_misses();
+  };
+  EXPECT_EQ(run_sessions(/*has_new_sessions=*/false), 0);
+  const size_t miss_count = run_sessions(/*has_new_sessions=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(miss_count, 0), "miss_count");
+}
+
 // Known issue: the rest of the backlog is in the client, so the server sees a pipeline of bounded depth,
 // whose misses may be lost carts.
 TEST_F(OverloadTest, AClientThatLimitsItsUnansweredGetsIsShed) {
