@@ -61,3 +61,43 @@ A second reader checked two later replacements:
 | --- | --- |
 | `BackToBackBatchesAreAFullLink`, replaced by `OverloadTest` | Stricter. An expected failure of the read gate became tests of the outcome, and the case that remains open is still an expected failure. |
 | `ABorrowerEvictsOldUnreadItemsBeforeNewUnreadOnes` | Looser for its first seed: a mean of 8 seeds under 250 replaces one seed under 100. The means are 167 at 813c450 and 193 now, so it would miss a loss of under 30%. |
+
+## Second check: the memfd, waits for compression, floors and shedding
+
+Measured on real processes on a busy host, with db2d6f4 as the control. Each figure is one run, unless it says otherwise.
+
+| Promise | Load | Result |
+| --- | --- | --- |
+| Items that fit the floor survive a lender's crash | 60 to 113 MiB in a floor of 128 MiB, overwritten by two saturating connections for 3 s | None lost. The control lost 4% of 102 MiB and 16% of 113 MiB. |
+| A loader that waits for compression delays no other writer | 300 and 680 MB of JSON into 128 MiB, and into 384 MiB of both tiers; two runs each, on 8 CPUs of their own, with the fix below | A cart writer of that tenant and one of its neighbor waited at most 2.6 ms, and lost nothing |
+| Maintenance ends | The same | At most 1% of a CPU 40 s later. It takes about one for the first seconds, as in the control. |
+| The memfd respects limits | `RLIMIT_FSIZE`, `RLIMIT_AS`, `RLIMIT_DATA`; upgrades after a shrink and after a tenant's removal | The server runs, and an upgrade allocates no discarded page. Every mapping of the pool is excluded from core dumps. |
+
+Cgroup limits, swap and strict overcommit were not tested. The memfd can be opened through `/proc/PID/fd` by the server's user, which docs/security.md now says.
+
+**A no-op ended a load.** `mn` and the binary no-op counted as retrievals, so quiet writes with one after each batch were no loader, unless a batch had 16 segments. Only gets and touches count now.
+
+| Load in batches of 500, into 128 MiB | Items kept before | After |
+| --- | --- | --- |
+| 200 and 300 MiB of JSON values of 1.5 KB | 67%, 44% | All |
+| 170 MiB of 300 bytes | 72% | All |
+| 250 MB of random values, with a reservation and `max_bandwidth = "40MB/s"` | 61% (the control) | All |
+
+**A shrink leaked memory.** `MADV_REMOVE` of half a huge page only zeroes it if the kernel cannot split that page, and reports success. Those halves stayed in the memfd, outside the resident size.
+Pools of 512 and 2,048 MiB that shrank to 65 MiB kept 87 and 106 MiB. The removal is now repeated up to 16 times while `SEEK_DATA` finds data in its range, and they keep 65 and 66 MiB.
+Removing whole huge pages would need no split, but also a second record of the discarded pages, in which an error would destroy items.
+
+**Open: a session store passes for a client with a database,** since it stores a new session after its miss. Of 120,000 sessions in a tenant of 32 MiB, all of which existed:
+
+| Gets, with the default `read_timeout` | Missed, without new sessions | With them | With them, in the control |
+| --- | --- | --- | --- |
+| 2,000 a second on one connection, from a lender that is 30 ms away | 0 | 42%, all shed by the connection | 16% |
+| One multi-get of 60,000 keys, at 2 ms | 0 | 65% | 18% |
+
+The control has no such rule, so the transport caused its misses, which vary from run to run. An application that then stores an empty session has lost the old one. The multi-get is now exempt:
+a request that arrived after the connection became late must be late too. The first row is a known issue.
+
+### A slow lender with replicas
+
+The p99 of 38.9 ms in [replicas](replicas.md) recurs. Of 40 windows of 2.5 to 3 s without writes, in which one lender of eight was 20 ms slower, three had a p99 of 19, 63 and 139 ms, and the others at most 6.7 ms. In the worst, one segment was
+demoted and 10 MB were replicated, so reads may have had only the slow copy. But a window that replicated 27 MB had a p99 of 1.3 ms. In the other two, `rack_survival_share` stayed 1, and tests had just started on the host's other CPUs. The cause is still unknown.

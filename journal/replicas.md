@@ -89,7 +89,7 @@ Measured on real processes, on 8 cores of a busy 32-core VM, with `cd tests; /us
 | Second run | 3.1, 1.9, 2.2 | 1.6, 2.7, 1.9 |
 | Replicas off | 1.7 | 3,500 |
 
-The 38.9 ms were one stall of 80 ms, whose cause was not found. Five further windows of 3 s had a p99 of 0.8 to 1.2 ms. A pipeline still waits for any segment that has no replica yet.
+The 38.9 ms were one stall of 80 ms, whose cause was not found, [nor in a later check](check-of-the-core.md#a-slow-lender-with-replicas). Five further windows of 3 s had a p99 of 0.8 to 1.2 ms. A pipeline still waits for any segment that has no replica yet.
 
 A drain of 20 GiB of replicated pages, under 50,000 gets a second, took 0.26 s, with no miss and a longest get of 4.4 ms (one run, on shared cores).
 
