@@ -116,3 +116,5 @@ The likely cause is that gets queue behind the chunks of twice as many uploads. 
 
 Their subject is the only copy, so they set `replicas = "off"`, with the same bounds: `test_outage_shorter_than_the_term_loses_nothing`, `test_stopped_lender.py` (replica writes would count as uploads),
 and `EndToEndTest.ALenderThatStopsWithinItsLeaseCostsOnlyMisses`, `ALenderThatStaysStoppedTakesOnlyItsOwnItems` and `ADrainMovesEveryItem`.
+
+Segments are read back 1 MiB at a time for each server, and the hedging delay is checked every 2 ms.
