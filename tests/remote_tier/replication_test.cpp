@@ -289,6 +289,17 @@ TEST_F(ReplicationTest, ABusyLinkGetsNoReplicaTraffic) {
   EXPECT_GT(get_report().written_bytes, 0);
 }
 
+TEST_F(ReplicationTest, ALinkThatLagsBehindUploadsGetsNoReplicaTrafficBetweenItsLags) {
+  harness_.get_lender(kFirst).set_link_limited_until(harness_.get_time() + 100ms);
+  store_range(client_, kItemCount, 500, kValueBytes);
+  harness_.finish_maintenance();
+  harness_.lease_replica_pages(kSecond, 10);
+  run_seconds(3);
+  EXPECT_EQ(get_report().written_bytes, 0);
+  run_seconds(2);
+  EXPECT_GT(get_report().written_bytes, 0);
+}
+
 TEST_F(ReplicationTest, ReleasesTakeOrphansLast) {
   const uint32_t page_count = replicate_all();
   harness_.recall_pages(kFirst, 30);

@@ -18,18 +18,28 @@ constexpr uint32_t kSegmentsPerStep = 512;
 constexpr uint32_t kMinLifetimeCensusCount = 4;
 // Load comes in bursts, so replication yields for this long after the last sign of it.
 constexpr Duration kYieldDuration = std::chrono::milliseconds(250);
+// A link that lags behind the first copies is near its limit also between the lags, for seconds.
+constexpr Duration kLinkYieldDuration = std::chrono::seconds(4);
 // Half of the load of jobs at which remote survivors are dropped. See SpaceAccountant.
 constexpr double kMaxBusyCountPerWorker = 1.0 / 12;
 constexpr double kMinMaxBusyCount = 1.0 / 4;
 // A tenant asks for no more pages than it fills in about a second, so that few are granted in vain.
 constexpr uint64_t kMaxUnusedBytes = 256 * kMiB;
 
+bool has_first_copy_transfers(const RemoteStatus& remote, const Replicator::Load& load) {
+  return load.has_staged_segments || remote.upload_count + remote.move_count + remote.read_count > 0;
+}
+
 }  // namespace
 
 MaintenanceStatus Replicator::run_step(TimePoint now, const RemoteStatus& remote, const Load& load) {
   if (remote.page_count + remote.replica_page_count + counted_.page_count + counted_.replica_page_count == 0)
     return MaintenanceStatus::kIdle;
-  if (!has_spare_capacity(now, remote, load)) resume_time_ = now + kYieldDuration;
+  if (!has_spare_capacity(now, remote, load)) {
+    const bool lags_behind_first_copies = remote.is_link_limited && has_first_copy_transfers(remote, load);
+    resume_time_ =
+        std::max(resume_time_.load(), now + (lags_behind_first_copies ? kLinkYieldDuration : kYieldDuration));
+  }
   const bool can_copy = now >= resume_time_.load();
   // Under max_bandwidth, a second write would delay the next upload.
   tier_.set_replicates_uploads(can_copy && has_lasting_uploads_ && !remote.is_throttled);
@@ -92,9 +102,8 @@ Replicator::Balance Replicator::compute_balance(const Census& census,
 }
 
 bool Replicator::has_spare_capacity(TimePoint now, const RemoteStatus& remote, const Load& load) const {
-  const bool has_transfers =
-      load.has_staged_segments || remote.upload_count + remote.move_count + remote.read_count > 0;
-  if (load.is_short_of_space || remote.is_link_limited || (remote.is_throttled && has_transfers))
+  if (load.is_short_of_space || remote.is_link_limited ||
+      (remote.is_throttled && has_first_copy_transfers(remote, load)))
     return false;
   return *options_.server_busy_count <
              std::max(kMinMaxBusyCount, options_.worker_count * kMaxBusyCountPerWorker) &&
