@@ -1,7 +1,9 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "tests/market/test_fleet.h"
 
@@ -30,6 +32,29 @@ class ReplicaMarketTest : public testing::Test {
     for (size_t server = 1; server <= lenders_.size(); ++server)
       sum += fleet_.get_status(server).counters.*counter;
     return sum;
+  }
+
+  // Drains the rack of the busiest lender `drain_count` times. Returns the highest share of the remote pages
+  // that one lender has had afterwards.
+  double drain_busiest_racks(int drain_count) {
+    const auto get_lent_pages = [&](size_t server) { return fleet_.get_status(server).lent_pages; };
+    const auto find_busiest_lender = [&] {
+      return std::ranges::max(std::views::iota(size_t{1}, lenders_.size() + 1), {}, get_lent_pages);
+    };
+    double max_share = 0;
+    for (int drain_index = 0; drain_index < drain_count; ++drain_index) {
+      const size_t first_server = ((find_busiest_lender() - 1) / 2 * 2) + 1;
+      for (const size_t server : {first_server, first_server + 1})
+        fleet_.run_step(server, [](Tracker& tracker, TimePoint now) { tracker.start_open_ended_drain(now); });
+      fleet_.run_for(1s);
+      for (const size_t server : {first_server, first_server + 1})
+        fleet_.run_step(server, [](Tracker& tracker, TimePoint now) { tracker.stop_drain(now); });
+      fleet_.run_for(8s);
+      EXPECT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
+      max_share =
+          std::max(max_share, 1.0 * get_lent_pages(find_busiest_lender()) / get_borrower().remote_pages);
+    }
+    return max_share;
   }
 
   TestFleet fleet_{TradingMode::kFleet, 1h};
@@ -100,6 +125,37 @@ TEST_F(ReplicaMarketTest, ADrainPromotesTheReplicasAndRedundancyReturns) {
   fleet_.run_for(10s);
   EXPECT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
   EXPECT_EQ(borrower_.get_evicted_pages(), 0);
+}
+
+TEST_F(ReplicaMarketTest, SuccessiveDrainsOfRacksKeepTheFirstCopiesSpread) {
+  borrower_.enable_replicas();
+  borrow_pages(8, 30);
+  EXPECT_LE(drain_busiest_racks(8), 2.0 / 3);
+}
+
+// Expected to fail: see journal/replicas-check.md.
+TEST_F(ReplicaMarketTest, SuccessiveDrainsInALargeFleetKeepTheFirstCopiesSpread) {
+  borrower_.enable_replicas();
+  borrow_pages(64, 30);
+  const double max_share = drain_busiest_racks(12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_share, 2.0 / 3), "max_share");
+}
+
+// Expected to fail: see journal/replicas-check.md.
+TEST_F(ReplicaMarketTest, AReservationGetsTheReplicaPagesOfAPausedHolder) {
+  borrower_.enable_replicas();
+  borrow_pages(4, 50);
+  const uint32_t page_count = (4 * (kTestTenantPages - kTestFloorPages)) - get_borrower().remote_pages;
+  TestTenant& buyer = fleet_.add_empty_tenant(5);
+  fleet_.reload_tenant(buyer, [](TenantSettings& settings) { settings.floor_pages = settings.size_pages; });
+  fleet_.run_for(3s);
+  fleet_.set_paused(0, true);
+  fleet_.reserve_pages(buyer, kTestTenantPages + page_count);
+  fleet_.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(buyer.get_pages(), kTestTenantPages + page_count), "buyer.get_pages");
+  fleet_.set_paused(0, false);
+  fleet_.run_for(3s);
+  EXPECT_EQ(buyer.get_pages(), kTestTenantPages + page_count);
 }
 
 TEST_F(ReplicaMarketTest, TheReplicasOfRecalledPagesArePromotedAtOnce) {

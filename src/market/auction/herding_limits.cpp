@@ -142,6 +142,10 @@ bool is_filling_host(const Supply& supply, uint32_t page_count, const TenantStat
          supply.idle_pages < page_count + (tenant.settings.size_pages / 2);
 }
 
+uint32_t get_replica_host_count(uint32_t member_count) {
+  return member_count < kMinHerdingMemberCount ? 4 : 1;
+}
+
 void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,
                    TimePoint now) {
   if (member_count < kMinHerdingMemberCount) return;

@@ -87,6 +87,10 @@ void remove_rare_replica_offers(std::vector<Offer>& offers, uint32_t member_coun
 bool is_filling_host(const Supply& supply, uint32_t page_count, const TenantState& tenant,
                      uint32_t member_count);
 
+// Promotions turn replicas into first copies, so a tenant spreads them over this many hosts. It is 1 in a
+// large fleet, where more raise the peak of requests at one lender. See journal/replicas-check.md.
+uint32_t get_replica_host_count(uint32_t member_count);
+
 struct OfferBuyer {
   uint64_t seed = 0;  // Differs between all tenants of the fleet.
   uint32_t size_pages = 0;

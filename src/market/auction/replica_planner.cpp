@@ -19,7 +19,7 @@ constexpr size_t kMaxOpenRequests = 4;
 struct Host {
   Incarnation lender = 0;
   RackId rack = 0;
-  uint32_t page_count = 0;
+  uint32_t page_count = 0;  // On offer.
   bool is_new = false;
 };
 
@@ -66,18 +66,29 @@ void request_replicas(Market& market, const TenantAccount& account, std::span<co
   std::vector<Host> hosts = list_hosts(market, tenant, leases, replica_leases, random);
   std::ranges::shuffle(hosts, random);
   std::ranges::stable_sort(hosts, {}, &Host::is_new);
+  std::map<Incarnation, uint32_t> held_pages;
+  for (const ReplicaLease& lease : replica_leases) {
+    if (lease.tenant == tenant) held_pages[lease.lender] = lease.page_count;
+  }
   size_t request_count = 0;
-  for (const Host& host : hosts) {
-    uint32_t page_count = 0;
-    for (auto& [rack, missing_count] : missing_pages) {
-      const uint32_t count = rack == host.rack ? 0 : std::min(missing_count, host.page_count - page_count);
-      missing_count -= count;
-      page_count += count;
+  for (uint32_t host_count = get_replica_host_count(market.get_member_count());
+       host_count > 0 && request_count == 0; --host_count) {
+    const uint32_t share = (account.get_state().remote_pages + host_count - 1) / host_count;
+    for (const Host& host : hosts) {
+      const uint32_t max_count =
+          std::min(host.page_count,
+                   host_count == 1 ? kUnlimitedPages : subtract_saturating(share, held_pages[host.lender]));
+      uint32_t page_count = 0;
+      for (auto& [rack, missing_count] : missing_pages) {
+        const uint32_t count = rack == host.rack ? 0 : std::min(missing_count, max_count - page_count);
+        missing_count -= count;
+        page_count += count;
+      }
+      if (page_count == 0) continue;
+      if (market.request_replica_pages(tenant, host.lender, page_count) == 0 || host.is_new ||
+          ++request_count == kMaxOpenRequests)
+        return;
     }
-    if (page_count == 0) continue;
-    if (market.request_replica_pages(tenant, host.lender, page_count) == 0 || host.is_new ||
-        ++request_count == kMaxOpenRequests)
-      return;
   }
 }
 

@@ -9,8 +9,9 @@
 
 namespace memtide {
 
-// Requests the replica pages that the tenant's cache lacks, each outside the rack of its first copy. Does
-// nothing while such a request is open.
+// Requests the replica pages that the tenant's cache lacks, each outside the rack of its first copy. A host
+// gets more than its share by get_replica_host_count only if no other can. Does nothing while such a request
+// is open.
 void request_replicas(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases,
                       std::mt19937_64& random);
 // Ends the smallest leases that hold only replicas, while the tenant has more than kMaxLendersPerTenant
