@@ -57,3 +57,7 @@ or a file in the repository, has a limited number of keys, and cannot carry a ve
 - Two single runs showed 15% and 24% more CPU in `json_2kb`, and the static zstd was suspected. A profile of both builds showed 7% less. That row keeps both workers
   busy, half of the time in zstd, so one run of it says little.
 - 100 MB/s of carts was expected to collapse at 813c450. Within 11 s, only 300 MB/s does.
+
+## The figures in the manual
+
+The reads and p99 of "Over a network" in docs/benchmarks.md are those of 272836f, from [the comparison with 0.3.0](matrix-against-813c450.md).
