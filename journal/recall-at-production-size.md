@@ -49,7 +49,7 @@ A fall keeps the old rule, since a stall must not make a tenant sell. A surge on
 
 ## Measured
 
-One run each, over loopback.
+One run each, over loopback. [Production size, measured](production-size-measured.md) has later and larger runs.
 
 | Case | Result |
 | --- | --- |
