@@ -42,10 +42,10 @@ Six machines lost some of their links, so every audit was incomplete, and the re
 
 - **Failed gets: CPU.** Five of the seven machines had 28% to 60% of their CPU stolen, and the two that have 80% of the failures are among them. The other two lost 11%, and had 0.4 cores idle. Without trading, none failed, also
   at 69% of steal. So an overloaded server still falls below a local cache. It [sheds its remote gets](overloaded-connections.md#the-rule-for-clients-that-fill-their-misses), but goes on
-  demoting: the surging machines sent 71 MB/s in that phase and received 43, and tunnel and kernel took 1.1 cores. Next: uploads must stop while a tenant's connections shed.
+  demoting: the surging machines sent 71 MB/s in that phase and received 43, and tunnel and kernel took 1.1 cores. Stopping uploads while a tenant's connections shed [did not end the failures](overload-and-demotion.md).
 - **Reads: `triple_load` has 58 of the 73 million above the limit.** 9.9 million gets were shed and 3.6 million failed. The fifth of the machines that shed least, 25,000 each, missed 1.08 million each, and the fifth that shed most, 171,000,
   missed 1.28 million. So shedding costs about 0.03 of the 0.70, and much of it is on machines that would not have failed. About 28 million are [the division of memory](main-job-division.md), as on loopback.
-- **The rest is probably the cleaner's budget, which was not isolated.** In `triple_load`, a surging machine's live bytes fell from 1.88 to 1.73 GB while its borrowed bytes fell by 0.02. On 100 machines, 17f0424 read its segments back, and reached 0.64.
+- **The cleaner's budget [costs at most 0.03](overload-and-demotion.md).** In `triple_load`, a surging machine's live bytes fell from 1.88 to 1.73 GB while its borrowed bytes fell by 0.02. On 100 machines, 17f0424 read its segments back, and reached 0.64.
 - **Before `triple_load`,** `donor_surge` has 8.7 of the 15 million above the limit, which there already takes the busy tenants' protected pages.
 - **Latency: many lenders.** The median surging machine had 47 of them, and one had 87. Replies are in order, so each lender's pause delays every connection. Preferring the lenders of a server's other tenants was not tried.
 - **The control thread** of a surging machine took 0.06 to 0.11 cores, against 0.05 to 0.23. That is no longer lease requests: it sent under 20 of them in the last 50 s.

@@ -293,6 +293,25 @@ TEST_F(WriterWaitTest, TheWritersOfAFullTenantDoNotWaitForMaxBandwidth) {
   EXPECT_EQ(count_hits(client, 16'400, 1600, kValueBytes), 1600);
 }
 
+// Known issue: the slots that evictions free accumulate at lender 1, until no upload has a slot. The local
+// pages and those of lender 2 hold about 4,000 items.
+TEST_F(WriterWaitTest, AnEvictingTenantKeepsDemotingWhileOneLendersLinkIsFull) {
+  constexpr uint32_t kRecentCount = 3000;
+  for (const Incarnation lender : {1, 2}) harness_.recall_pages(lender, 170);
+  const auto fill_and_count_hits = [&] {
+    run_for(seconds(15), [&](int64_t tick) {
+      if (tick % 2 == 0) first_.queue_fill();
+    });
+    TestClient client(harness_);
+    return count_hits(client, first_.take_new_index() - kRecentCount, kRecentCount, kValueBytes);
+  };
+  ASSERT_EQ(fill_and_count_hits(), kRecentCount);
+  ASSERT_GT(harness_.get_counter(Counter::kEvictedItems), 0);
+  harness_.get_lender(1).set_full_until(TimePoint::max());
+  const uint32_t hit_count = fill_and_count_hits();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(hit_count, 2900), "hit_count");
+}
+
 // Returns a key below `key_count`, of which the lowest are the most frequent.
 uint32_t draw_skewed_index(std::mt19937& random, uint32_t key_count) {
   return static_cast<uint32_t>(key_count * std::pow(std::uniform_real_distribution()(random), 4));
