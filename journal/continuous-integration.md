@@ -75,7 +75,16 @@ The same pauses showed that each upgrade closed a descriptor twice: 4 of 8 runs 
 | Waits for a count of requests, with TSan | Each is a hidden bound on throughput. One test took 20 s at a load average of 80, and timed out after 180 s at 200. | With a sanitizer, the default timeout is multiplied by the ratio of runnable to running time of the test's processes, which is 1 on an idle machine. The release build and explicit timeouts count real time. | |
 | The history checker | It let `md I` remove an item in any outage, which needs 32,768 marked items | That transition is deleted | |
 
-A reviewer (a model) that did not write these replacements has accepted them, before the bound of 10 s was added.
+A reviewer (a model) that did not write these replacements has read and accepted them. It also read these changes, which replicas, the shared pool and the loaders' rule required. None changes a bound.
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| The short outages, the stopped lender, and three cases of `EndToEndTest` | `replicas = "off"` | A replica would hide the loss of the only copy, or count as an upload |
+| Two cases of `MarketPolicyTest` | A larger sale | First copies are spread, so the smaller one no longer drained a donor, which both require |
+| The drains of `SlowReplacementTest` | 3 and 12 idle servers | The case with 3 stays |
+| `AFastWriterWaitsForNoCompression*` | A get before each set | Loaders now wait for compression, and `CompressionWaitTest` covers them |
+| `ModelTest` | A refused large `add` needs a counted store without memory | Each refusal now needs that evidence. Interleaved connections, which had none, may have it too. |
+| Resident memory | Includes `RssShmem` | The pool is a memfd |
 
 The two bounds of `test_wait_bounds.py` stay. They omit waits for a CPU, but cannot tell a SIGSTOP from the blocked worker that they look for.
 
