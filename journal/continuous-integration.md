@@ -73,6 +73,7 @@ The same pauses showed that each upgrade closed a descriptor twice: 4 of 8 runs 
 | `RetransmissionTimeoutTest.*` | Probably, reading `/proc/net/tcp` on a host with many sockets outlasted a probe, so each accepted connection had ended | `TCP_INFO` of the other end, which is in the same process | A minimum timeout of 200 ms |
 | `SilentLenderTimesOutAndRecovers` | A probe can end the suspicion before the overdue read is answered, and until then gets miss, as documented | Waits up to 10 s for the hit, and requires no further event | The connection stays overdue. A first version without that bound passed, after the idle timeout of 20 s. |
 | Waits for a count of requests, with TSan | Each is a hidden bound on throughput. One test took 20 s at a load average of 80, and timed out after 180 s at 200. | With a sanitizer, the default timeout is multiplied by the ratio of runnable to running time of the test's processes, which is 1 on an idle machine. The release build and explicit timeouts count real time. | |
+| `test_drain_of_the_only_lender_*` | It divided by the remote share of one 100 ms interval. Another thread polls the servers' counts, and under load 17 of 1,374 intervals had no poll. | The window also waits for the servers' counts. The bounds are the same. | Not run |
 | The history checker | It let `md I` remove an item in any outage, which needs 32,768 marked items | That transition is deleted | |
 
 A reviewer (a model) that did not write these replacements has read and accepted them. It also read these changes, which replicas, the shared pool and the loaders' rule required. None changes a bound.

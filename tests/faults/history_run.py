@@ -24,10 +24,13 @@ class Window:
     def get_hit_ratio(self) -> float:
         return self.counts["hits"] / max(1, self.counts["hits"] + self.counts["misses"])
 
+    def count_server_hits(self) -> int:
+        """The hits of get, gets, gat, gats and touch, by the servers' statistics."""
+        return self.counts["server_get_hits"] + self.counts["server_touch_hits"]
+
     def get_remote_share(self) -> float:
-        """The share of the hits of get, gets, gat, gats and touch that the servers read from a lender."""
-        hit_count = self.counts["server_get_hits"] + self.counts["server_touch_hits"]
-        return self.counts["server_memtide_remote_hits"] / max(1, hit_count)
+        """The share of the servers' hits that they read from a lender."""
+        return self.counts["server_memtide_remote_hits"] / max(1, self.count_server_hits())
 
 
 def format_latencies(histogram: Counter[int]) -> str:

@@ -32,6 +32,8 @@ def wait_until_no_misses(history: HistoryRun, key_count: int) -> float:
     def measure_quiet_window() -> list[float]:
         start_time = time.monotonic()
         history.wait_for_count("hits", key_count)
+        # The servers' counts come from another thread, so a short window can have none of them.
+        wait_until(lambda: history.get_window(start_time).count_server_hits() >= key_count, "the servers' counts")
         window = history.get_window(start_time)
         return [window.get_remote_share()] if window.counts["misses"] <= key_count / 1000 else []
 
