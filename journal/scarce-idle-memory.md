@@ -108,3 +108,18 @@ The first remote page comes 6.5 s into the main job's surge, and that looks like
 The first two evicted in LRU order whenever they held items older than `idle_age`, although those still earned hits and so were not cold to the market. Requiring only that no reuse lies beyond the held bytes failed
 `ColdItemsAreEvictedBeforeYoungOnes`. `cliff` and `batch_and_sale` pay for the protection of the pages that are younger than an unread write, which [stays](main-job-division.md). The loss of `near_fit` is in
 the cache and not in the market, and no protection explains it; its cause was not found.
+
+## Deferred requests stalled the demo
+
+The rule was tuned on the main job and the matrix, and nobody ran the demo. Measured on real processes, it read 0.32 of static memcached instead of 0.115: the storefront stopped at 107 MiB, where it needs 170,
+beside 50 MiB of unread items. Of 19 runs with the rule, 18 stalled for all or part of the sale.
+
+| Variant, one run each | Database reads/s, 15 s into the sale |
+| --- | --- |
+| Unchanged | 2,060 to 2,190 |
+| Replicas off | 2,230 |
+| First copies not spread | 1,910 |
+| No request deferred | 518 |
+
+Requests are now deferred only in fleets of 64 or more, like the other limits on herding. That avoids the stall in small fleets, and does not remove its cause.
+The guess, which is untested: the buyer plans at a fixed phase to its lenders' statements, so each is already outdated. The run on 400 machines had the rule, so it may have cost reads there.

@@ -124,6 +124,8 @@ bool RefusalHistory::is_exceptional(uint32_t idle_pages) const {
   return idle_pages > kExceptionalSizeFactor * std::exp2(refused_page_log_);
 }
 
+bool can_form_herd(uint32_t member_count) { return member_count >= kMinHerdingMemberCount; }
+
 void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count) {
   if (member_count < kMinHerdingMemberCount) return;
   std::erase_if(offers, [](const Offer& offer) { return is_transient(offer.supply.idle_pages); });

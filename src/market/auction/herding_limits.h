@@ -105,4 +105,7 @@ void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const Offe
 void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const Offer> thinned_offers,
                      absl::FunctionRef<bool()> needs_idle_offers);
 
+// False in a fleet with too few buyers for their refused requests to cost anything.
+bool can_form_herd(uint32_t member_count);
+
 }  // namespace memtide

@@ -418,7 +418,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
         std::max(max_page_count, spreads_pages ? spread_candidates(eligible, account.get_state(), page_count)
                                                : kUnlimitedPages);
     std::erase_if(eligible, [&](const LenderCandidate& other) {
-      return other.price <= std::min(price_limit, bid) &&
+      return can_form_herd(market.get_member_count()) && other.price <= std::min(price_limit, bid) &&
              should_defer_request(account, other, page_count, market.get_time());
     });
     const std::optional<LenderCandidate> candidate =
