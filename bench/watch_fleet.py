@@ -1,4 +1,9 @@
-"""Records a running fleet as JSON lines. Times are seconds since --start-at, on the monotonic clock."""
+"""Records a running fleet as JSON lines. Times are seconds since --start-at, on the monotonic clock.
+
+It needs `memtide` on the PATH, and PYTHONPATH=tests:
+
+    watch_fleet.py audit $(jq -r '.admin[]' fleet/endpoints.json) --start-at $START --duration 215
+"""
 
 import argparse
 import json

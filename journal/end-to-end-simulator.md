@@ -1,7 +1,7 @@
 # A simulator of whole servers
 
 No simulator ran a fleet of real caches, so every bound on a wait or a loss was tested in real time, and the collapse of the main job was found only on 400
-machines. `memtide-sim run` runs the production caches, sessions, trackers, market, fence and flow control in virtual time. docs/simulator.md is its manual.
+machines. `memtide-sim run` runs the production caches, sessions, trackers, market, fence and flow control in virtual time. tools/sim/README.md is its manual.
 All figures here are simulated unless marked.
 
 ## Options

@@ -61,3 +61,34 @@ or a file in the repository, has a limited number of keys, and cannot carry a ve
 ## The figures in the manual
 
 The reads and p99 of "Over a network" in docs/benchmarks.md are those of 272836f, from [the comparison with 0.3.0](matrix-against-813c450.md).
+
+## The suites in the manual
+
+One run of each at d68d1a3, on loopback; * marks `held-out`. Figures above 100% come from eviction that is better than the optimum's LRU.
+
+| Workload | `fleet` | Optimum | Gain captured |
+| --- | --- | --- | --- |
+| `large_values` | 0.093 | 0.082 | 99% |
+| `cliff` | 0.177 | 0.115 | 93% |
+| `one_sale` | 0.207 | 0.207 | 100% |
+| `small_values` | 0.257 | 0.257 | 100% |
+| `batch_and_sale`* | 0.278 | 0.194 | 89% |
+| `drifting_hot_set` | 0.298 | 0.281 | 98% |
+| `drifting_feeds`* | 0.344 | 0.333 | 98% |
+| `concentrated_idle` | 0.365 | 0.364 | 100% |
+| `successive_surges` | 0.398 | 0.368 | 95% |
+| `remote_tier` | 0.400 | 0.428 | 105% |
+| `donor_surge` | 0.405 | 0.372 | 95% |
+| `three_loops`* | 0.412 | 0.379 | 95% |
+| `rolling_peaks`* | 0.449 | 0.440 | 98% |
+| `mixed_fleet` | 0.462 | 0.451 | 98% |
+| `mass_spike` | 0.464 | 0.459 | 99% |
+| `carts` | 0.484 | 0.474 | 98% |
+| `ticket_release`* | 0.488 | 0.488 | 100% |
+| `scan` | 0.554 | 0.554 | 100% |
+| `correlated_spike` | 0.626 | 0.623 | 99% |
+| `near_fit`* | 0.756 | 0.620 | 64% |
+| `no_idle_memory` | 0.874 | 0.817 | 69% |
+| `uneven_shortage`* | 0.940 | 0.877 | 49% |
+| `flat_curves`* | 0.973 | 0.980 | 138% |
+| `write_mostly` | 0.980 | 0.889 | 18% |

@@ -1,5 +1,12 @@
 // What a server keeps across a restart: its drain, its reservations and the servers that it knows.
-// docs/operations.md describes the file.
+//
+// Version 1 of NAME.state.json has these fields:
+// - `version`, `node` and `time`: the format's version, the server's name, and the Unix time of writing.
+// - `draining`, and `reservations`, each with `tenant`, `size_bytes` and the Unix `end_time`.
+// - `peer` and `members`: the server's peer address, and the others as in /v1/members.
+// - `forgotten_members` (optional), so that another server's older file does not list them again.
+// - `seeds` (optional): each seed, with the peer addresses that have answered at it.
+// - `key_fingerprints` (optional): 16 bits of a MAC for each cluster key, which show that it has changed.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

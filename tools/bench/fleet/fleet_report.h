@@ -1,4 +1,6 @@
-// Shows where the time of a run on several machines went. docs/scale.md explains the rows.
+// Shows where the time of a run on several machines went. docs/scale.md has the method.
+// A tenant that did not run with trading off counts its misses with trading there. "Running" is time on a
+// core, "runnable" time waiting for one, and "the rest" busy time outside the server and the load.
 #pragma once
 
 #include <string>

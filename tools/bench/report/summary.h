@@ -1,4 +1,4 @@
-// The figures by which systems are compared. docs/workloads.md defines each of them.
+// The figures by which systems are compared. All but `wrong_values` cover the measured phases.
 #pragma once
 
 #include <optional>
@@ -15,11 +15,14 @@ struct Summary {
   uint64_t wrong_values = 0;  // Over all phases.
   double peak_reads_per_second = 0;
   std::optional<double> ratio_to_baseline;
-  std::optional<double> gain_captured;
-  std::vector<std::string> worse_tenants;
-  std::optional<double> first_added_page_seconds;   // Median over the surging tenants that got one.
+  std::optional<double> gain_captured;  // (baseline - system) / (baseline - optimum)
+  std::vector<std::string>
+      worse_tenants;  // Their miss ratio exceeds the baseline's by both 1% and 0.1 points.
+  // From a tenant's surge until it has more pages than before. The median over the surging tenants that got
+  // one.
+  std::optional<double> first_added_page_seconds;
   std::optional<double> first_remote_page_seconds;  // Likewise.
-  std::optional<double> evicted_share;
+  std::optional<double> evicted_share;  // Of the items that surging tenants stored during their surge.
   std::optional<double> donor_miss_ratio_rise;  // The largest, against "off" or else "static".
 };
 
