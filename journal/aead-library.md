@@ -29,6 +29,6 @@ bytes. libgcrypt alone would have needed no second implementation, but takes 2 t
 - Its short messages cost up to 100 ns more with 6 threads. The library has one global `imb_errno`, which is the likely cause; that was not confirmed.
 - Its SSE, AVX, AVX2 and AVX-512 code gave equal tags for every length from 4 to 3,999 bytes, and touched no byte outside buffers that were
   placed against inaccessible pages. The sanitizers cannot see into it, so that was checked separately.
-- A check of nonces that intercepts OpenSSL would now pass without seeing a record. `tests/faults/test_nonce_reuse.py` intercepts libipsec-mb,
+- A check of nonces that intercepts OpenSSL would now pass without seeing a record. `tests/faults/histories/test_nonce_reuse.py` intercepts libipsec-mb,
   and fails if it sees too few encryptions. The mutation "sequence in the nonce" proves that it can fail.
 - The build for arm64 was not run.

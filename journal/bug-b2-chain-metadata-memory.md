@@ -12,4 +12,4 @@ hold the sum, but evict most of the tester's items although their pages are leas
 and the tenant has 128 MiB. A fix that loses nothing has to move the key and the chunk list into the value's first chunk, which changes every lookup of a chain.
 It was not built. With pages of 16 KiB, the chains of a tenant's own size can also exceed the 2%.
 
-**Test, expected to fail.** `tests/server/test_chain_memory.py`.
+**Test, expected to fail.** `tests/server/memory/test_chain_memory.py`.

@@ -9,4 +9,4 @@ trusted, so the unit first runs `check-config`, and on a failure sends SIGHUP an
 
 **Cost.** `memtide reload --config` exits with 1 and not 2 for an invalid tenant.
 
-**Tests.** `tests/server/test_unit_reload.py`.
+**Tests.** `tests/server/reload/test_unit_reload.py`.

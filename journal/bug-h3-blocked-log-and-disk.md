@@ -15,4 +15,4 @@ every 10 s and at a shutdown.
 
 **Cost.** Three more threads in each server, and a context switch for each log line.
 
-**Tests.** `tests/server/test_stalled_output.py`.
+**Tests.** `tests/server/limits/test_stalled_output.py`.

@@ -7,4 +7,4 @@ unreachable lender.
 
 **Fix.** Overlapping probes: see [W1](bug-w1-silent-lender-fails-clients-over.md). The tester's script then lost 0 of 42,000 items.
 
-**Test.** `test_lost_syn_does_not_lengthen_an_outage` in `tests/faults/test_short_outages.py`.
+**Test.** `test_lost_syn_does_not_lengthen_an_outage` in `tests/faults/lenders/test_short_outages.py`.

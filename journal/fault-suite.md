@@ -373,5 +373,5 @@ Only the requests in flight wait for the read timeout, and the other lenders kee
 | Event | Hits of the recalled pages that borrowers kept | Extra misses | Command |
 | --- | --- | --- | --- |
 | A donor of 1 GiB fills at 100 MB/s and recalls about 560 pages (three runs). It evicts nothing, and its slowest set takes 4.0 to 8.1 ms. | 99.98% to 99.99% | 10 to 21 | `faults.donor_surge` |
-| The key is rotated, and then each lender is drained and restarted (three runs) | 99.98% or more | 0 to 6 for each step | `pytest -s faults/test_rolling_maintenance.py` |
+| The key is rotated, and then each lender is drained and restarted (three runs) | 99.98% or more | 0 to 6 for each step | `pytest -s faults/histories/test_rolling_maintenance.py` |
 | A tenant's only lender is drained, and another has idle memory (three runs) | 100% | 0 | The same |

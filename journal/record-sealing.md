@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.1.0 uploaded records as they were, with an XXH3 checksum. A marker in keys and values showed in the peer
-traffic and in the lender's memory, also after `flush_all`. `tests/faults/test_sealing.py` reproduces that.
+traffic and in the lender's memory, also after `flush_all`. `tests/faults/histories/test_sealing.py` reproduces that.
 
 ## Options
 

@@ -8,7 +8,7 @@ from support.fleet import Fleet
 from support.namespace import is_in_namespace, run_in_namespace
 from support.remote_tenant import RemoteTenant
 
-SLOW_DIRECTORIES = {"faults", "sim"}
+SLOW_DIRECTORIES = ("tests/faults/", "tests/sim/")
 
 
 def pytest_configure(config):
@@ -21,7 +21,7 @@ def pytest_collection_modifyitems(items):
     def get_position(item):
         if item.get_closest_marker("starts_first") is not None:
             return 0
-        return zlib.crc32(item.nodeid.encode()) * (0.6 if item.path.parent.name in SLOW_DIRECTORIES else 1)
+        return zlib.crc32(item.nodeid.encode()) * (0.6 if item.nodeid.startswith(SLOW_DIRECTORIES) else 1)
 
     items.sort(key=get_position)
 

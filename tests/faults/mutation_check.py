@@ -20,7 +20,7 @@ class Mutation:
     path: str
     original: str
     replacement: str
-    # Each must fail: the CMake target of a unit test, or a pytest id below tests/faults.
+    # Each must fail: the CMake target of a unit test, or a pytest id without its directory.
     tests: list[str]
 
 
@@ -214,15 +214,27 @@ def copy_tree(destination: Path) -> None:
         shutil.copytree(SOURCE_DIRECTORY / name, destination / name)
 
 
+def is_unit_test(test: str) -> bool:
+    return ".py" not in test
+
+
+def resolve_pytest_id(tree: Path, test: str) -> str:
+    """Adds the directory of the file that `test` names, relative to `tree`."""
+    (path,) = (tree / "tests").rglob(test.partition("::")[0])
+    return f"{path.parent.relative_to(tree)}/{test}"
+
+
 def run_tests(tree: Path, tests: list[str], job_count: int) -> dict[str, int]:
     """Builds what `tests` need, and returns their exit codes. The output goes to stderr."""
-    unit_tests = [test for test in tests if "::" not in test]
-    subprocess.run(["cmake", "--build", "build", "--parallel", str(job_count), "--target", "memtide",
-                    "memtide-history", "memtide-fault-proxy", *unit_tests], cwd=tree, stdout=sys.stderr, check=True)
+    targets = [test for test in tests if is_unit_test(test)]
+    if len(targets) < len(tests):
+        targets += ["memtide", "memtide-history", "tests/faults/all"]
+    subprocess.run(["cmake", "--build", "build", "--parallel", str(job_count), "--target", *targets],
+                   cwd=tree, stdout=sys.stderr, check=True)
     environment = os.environ | {"MEMTIDE_BINARY_DIRECTORY": str(tree / "build/bin")}
     # With a check removed, a later test can loop and allocate without end.
-    commands = {test: [f"build/tests/{test}", "--gtest_brief=1", "--gtest_fail_fast"] if test in unit_tests
-                else [sys.executable, "-m", "pytest", "-q", f"tests/faults/{test}"] for test in tests}
+    commands = {test: [f"build/tests/{test}", "--gtest_brief=1", "--gtest_fail_fast"] if is_unit_test(test)
+                else [sys.executable, "-m", "pytest", "-q", resolve_pytest_id(tree, test)] for test in tests}
     return {test: subprocess.run(command, cwd=tree, env=environment, stdout=sys.stderr).returncode
             for test, command in commands.items()}
 

@@ -1,4 +1,4 @@
-#include "tests/frontend/command_generator.h"
+#include "tests/frontend/protocol/command_generator.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>

@@ -4,7 +4,7 @@ from contextlib import closing
 
 import pytest
 
-from faults.test_slow_evacuation import reload_trading
+from faults.lenders.test_slow_evacuation import reload_trading
 from support.remote_tenant import RemoteTenant
 from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value

@@ -8,7 +8,7 @@
 
 #include "launcher/child_process.h"
 #include "launcher/port_reservations.h"
-#include "tests/frontend/command_generator.h"
+#include "tests/frontend/protocol/command_generator.h"
 #include "tests/frontend/session_client.h"
 #include "tests/frontend/tcp_client.h"
 #include "tools/history/binary_packet.h"

@@ -9,8 +9,8 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from faults.test_concurrent_appends import APPEND_REQUEST, store_borrowed_value
-from faults.test_slow_evacuation import reload_trading, store_items
+from faults.clients.test_concurrent_appends import APPEND_REQUEST, store_borrowed_value
+from faults.lenders.test_slow_evacuation import reload_trading, store_items
 from support.fleet import make_tenant
 from support.observed_clock import ObservedClock
 from support.processes import is_sanitizer_build, wait_until
