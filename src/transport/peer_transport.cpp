@@ -78,8 +78,10 @@ struct PeerTransport::Parts {
     if (session.channel == Channel::kControl) {
       const auto executor = socket.get_executor();
       spawn_task(executor, control.receive_messages(std::move(socket), std::move(session)));
-    } else {
+    } else if (session.channel <= Channel::kPageTransfers) {
       page_server.add_connection(std::move(socket), session);
+    } else if (const PeerListener::Handler& handler = channel_handlers[session.channel]) {
+      handler(std::move(socket), std::move(session));
     }
   }
 
@@ -98,6 +100,7 @@ struct PeerTransport::Parts {
   TcpPageTransfer page_transfer;
   ControlChannel control;
   DatagramChannel datagrams;
+  std::map<Channel, PeerListener::Handler> channel_handlers;
   PeerListener listener;
 };
 
@@ -133,7 +136,13 @@ void PeerTransport::send_datagram(const std::string& address, std::string payloa
 
 bool PeerTransport::has_unsent_messages() const { return parts_->control.has_unsent_messages(); }
 
+void PeerTransport::set_channel_handler(Channel channel, PeerListener::Handler handler) {
+  parts_->channel_handlers[channel] = std::move(handler);
+}
+
 uint16_t PeerTransport::get_port() const { return parts_->port; }
+
+const PeerConnector& PeerTransport::get_connector() const { return parts_->connector; }
 
 void PeerTransport::replace_cluster_keys(std::vector<std::string> keys) {
   parts_->keys.replace_keys(std::move(keys));

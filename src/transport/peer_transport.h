@@ -23,10 +23,7 @@
 #include "transport/page/borrower_counters.h"
 #include "transport/page/page_fence.h"
 #include "transport/page/page_request_processor.h"
-
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}
+#include "transport/peer/peer_listener.h"
 
 namespace memtide {
 
@@ -57,10 +54,13 @@ class PeerTransport {
   void send_message(const std::string& address, std::string message);
   void send_datagram(const std::string& address, std::string payload);
   bool has_unsent_messages() const;
+  // For the channels from kMove on. Connections of a channel without a handler are closed.
+  void set_channel_handler(Channel channel, PeerListener::Handler handler);
 
   // The following methods are thread-safe.
 
   uint16_t get_port() const;
+  const PeerConnector& get_connector() const;
   // Control connections that were authenticated with a removed key end with their next message.
   void replace_cluster_keys(std::vector<std::string> keys);
   PageIoSettings& get_page_io_settings();

@@ -11,7 +11,7 @@ Result<> check_compatible(const Hello& hello, const Welcome& server) {
         client.min_version.value(), client.max_version.value(), server.min_version.value(),
         server.max_version.value());
   }
-  if (hello.channel < Channel::kControl || hello.channel > Channel::kPageTransfers)
+  if (hello.channel < Channel::kControl || hello.channel > Channel::kPlacement)
     return make_error("the accepting server refuses channel {}", static_cast<int>(hello.channel));
   if (client.page_bytes != server.page_bytes) {
     return make_error("page_size differs: {} bytes at the connecting server and {} at the accepting server",

@@ -4,7 +4,8 @@
 //   server -> client   Welcome   versions, page size, incarnation
 //
 // Both sides then apply check_compatible to the two. Their layouts are the same in every protocol version.
-// A control connection stays inside TLS. The other channels continue with batches (page/batch_codec.h).
+// Item reads and page transfers continue with batches (page/batch_codec.h), and the other channels inside
+// TLS.
 #pragma once
 
 #include "base/result.h"
@@ -13,7 +14,7 @@
 
 namespace memtide {
 
-enum class Channel : uint8_t { kControl = 1, kItemReads, kPageTransfers };
+enum class Channel : uint8_t { kControl = 1, kItemReads, kPageTransfers, kMove, kForwarding, kPlacement };
 
 // One server, as a handshake presents it.
 struct PeerIdentity {
