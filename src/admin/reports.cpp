@@ -244,12 +244,13 @@ Result<std::string> format_ledger(const LedgerSnapshot& ledger) {
   const auto describe_floor = [](const TenantSettings& tenant) -> json {
     return {{"name", tenant.name}, {"floor_pages", tenant.floor_pages}};
   };
-  const auto format_owned = [](const OwnedExtent& extent) {
+  const auto format_owned = [&](const OwnedExtent& extent) {
+    const bool is_leased_to_self = extent.is_leased && extent.owner_incarnation == ledger.incarnation;
     return fmt::format(
-        R"({{"first_page":{},"page_count":{},"epoch":{},"owner_node":{},"owner_incarnation":"{}","owner_tenant":{}{}}})",
+        R"({{"first_page":{},"page_count":{},"epoch":{},"owner_node":{},"owner_incarnation":"{}","owner_tenant":{}{}{}}})",
         extent.first_page, extent.page_count, extent.generation, serialize_json(extent.owner_node),
         format_incarnation(extent.owner_incarnation), serialize_json(extent.owner_tenant),
-        format_replica_flag(extent.is_replica));
+        format_replica_flag(extent.is_replica), is_leased_to_self ? R"(,"leased":true)" : "");
   };
   const auto format_borrowed = [&](const BorrowedExtent& extent) {
     return fmt::format(

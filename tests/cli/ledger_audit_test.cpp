@@ -71,6 +71,16 @@ TEST_F(LedgerAuditTest, FindsAPageWithTwoBorrowers) {
               ElementsAre(StartsWith("2 pages 99 claimed by two"), StartsWith("3 pages 99 double-counted")));
 }
 
+TEST_F(LedgerAuditTest, ALeaseOfAServerToItselfIsCheckedLikeAnyOther) {
+  bystander_["extents"] = {make_extent(0, 90, "c"), make_extent(90, 10, "c")};
+  bystander_["extents"][1]["leased"] = true;
+  EXPECT_THAT(list_mismatches(), ElementsAre(StartsWith("3 pages 90-99 leaked")));
+  json claim = make_claim(90, 10);
+  claim.update({{"lender_node", "c"}, {"lender_incarnation", "c-1"}});
+  bystander_["borrowed"].push_back(claim);
+  EXPECT_THAT(list_mismatches(), IsEmpty());
+}
+
 TEST_F(LedgerAuditTest, FindsLeakedPages) {
   borrower_["borrowed"].erase(0);
   bystander_["tenants"] = json::array();

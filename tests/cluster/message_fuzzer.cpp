@@ -70,6 +70,15 @@ void run_input(FuzzedDataProvider& input) {
     return process.get_tracker().get_status(process.get_local_time()).lent_pages;
   };
   require_condition(get_lent_pages() > 0, "the initial state has no lease");
+  // Tenant 1 moves to tenant 2 of the same server, with a ticket that the input extends.
+  if (input.ConsumeBool()) {
+    process.run_step([&](Tracker& tracker, TimePoint now) {
+      tracker.authorize_lease_transfer(1, process.get_node().incarnation, now);
+      ServerProcess::MoveCommit commit = process.commit_move(1);
+      commit.ticket += input.ConsumeRandomLengthString();
+      (void)process.accept_move(2, commit, 1s);
+    });
+  }
   for (int count = 0; count < kMaxMessageCount && input.remaining_bytes() > 0; ++count) {
     // Concatenated Protobuf messages merge.
     Message message = received[input.ConsumeIntegralInRange<size_t>(0, received.size() - 1)];

@@ -43,6 +43,23 @@ TEST_P(FaultScenarioTest, UpgradesKeepThePromisesAndChangeNoMessage) {
   }
 }
 
+TEST_P(FaultScenarioTest, PromisesHoldWhileTenantsMove) {
+  uint64_t adopted_page_count = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    const ScenarioResult result =
+        run_fault_scenario({.seed = seed, .policy = GetParam(), .moves_tenants = true});
+    EXPECT_EQ(result.violation, std::nullopt);
+    adopted_page_count += result.event_counts.at("pages adopted");
+    if (GetParam() == PolicyKind::kProduction && seed <= 6) {
+      EXPECT_EQ(
+          run_fault_scenario({.seed = seed, .upgrade_rate = 0.03, .moves_tenants = true}).message_digest,
+          result.message_digest);
+    }
+  }
+  EXPECT_GT(adopted_page_count, 100);
+}
+
 // With these seeds, a longer notice leaves a reload incomplete.
 TEST(FaultScenarioReloadTest, NoticesEndWithinTheSettleTime) {
   for (const uint64_t seed : {132U, 353U, 932U}) {

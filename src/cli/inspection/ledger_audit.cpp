@@ -102,7 +102,7 @@ class Auditor {
       add_violation(result_.definite, {2, server.node, "have two owners in the ledger"},
                     insert_range(covered_pages, range));
       const ServerIdentity owner{extent.at("owner_node"), extent.at("owner_incarnation")};
-      if (owner == server) {
+      if (owner == server && !extent.value("leased", false)) {
         local_pages[extent.at("owner_tenant")] += range;
       } else {
         lent_[{server, owner, extent.at("owner_tenant"), extent.at("epoch")}] += range;

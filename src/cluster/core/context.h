@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,7 +52,7 @@ struct TrackerContext {
   // Without the effects, and without the members that TrackerOptions sets.
   void visit_state(auto& visit) {
     visit(reload_time, now, random, max_bandwidth, supply, is_plan_due, counters, unreplaced_pages, losses,
-          trades);
+          trades, transfer_authorizations, transferring_tenants);
   }
 
   NodeIdentity node;
@@ -69,6 +70,8 @@ struct TrackerContext {
   std::map<TenantId, uint64_t> unreplaced_pages;  // Each tenant's part of that counter.
   std::vector<LossRecord> losses;                 // The latest last.
   std::deque<Trade> trades;
+  std::map<TenantId, wire::TransferAuthorization> transfer_authorizations;  // Every heartbeat has them.
+  std::set<TenantId> transferring_tenants;  // Their leases are in transit, so they get no remote page.
 };
 
 }  // namespace memtide

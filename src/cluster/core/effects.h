@@ -22,6 +22,14 @@ struct LeasedPage {
 
 using PagesByLender = std::map<Incarnation, std::vector<LeasedPage>>;
 
+// A page that a tenant has kept through a move to this server.
+struct TransferredPage {
+  PageIndex page = 0;
+  LeaseGeneration old_generation = 0;  // This and `is_replica` are as the tenant's former home knew them.
+  LeaseGeneration generation = 0;
+  bool is_replica = false;
+};
+
 // Cache::list_replica_pages. The only query that the tracker makes: a recall must not wait for a report.
 using ReplicaLister =
     std::function<PagesByLender(TenantId tenant, Incarnation first_lender, uint32_t max_page_count)>;
@@ -117,6 +125,12 @@ struct DropRemotePages {
   Cause cause = Cause::kLenderLost;
 };
 
+// The result of Tracker::claim_leases. The tenant's other remote pages are lost, and none is being released.
+struct AdoptRemotePages {
+  TenantId tenant = kNoTenant;
+  std::map<Incarnation, std::vector<TransferredPage>> pages;
+};
+
 // Lender::set_lease_deadline. Creates the Lender if there is none. Precedes its first pages.
 struct SetLeaseDeadline {
   Incarnation lender = 0;
@@ -152,6 +166,12 @@ struct ExposePages {
   LeaseGeneration generation = 0;
   std::vector<PageIndex> pages;
 };
+// Likewise for lent pages, which keep their bytes. Their former borrower is refused as after FencePages.
+struct TransferPages {
+  Incarnation borrower = 0;
+  LeaseGeneration generation = 0;
+  std::vector<PageIndex> pages;
+};
 // The page server refuses all operations on `pages`. Complete when no copy to or from them is running.
 struct FencePages {
   std::vector<PageIndex> pages;
@@ -164,13 +184,14 @@ struct Log {
 
 }  // namespace effect
 
-using Effect = std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages,
-                            effect::DiscardPages, effect::StartTenant, effect::StopTenant,
-                            effect::AddLocalPages, effect::SetTargetPageCount, effect::ExpediteLocalPages,
-                            effect::SetAwaitsLentPages, effect::AddRemotePages, effect::ReleaseRemotePages,
-                            effect::CancelRemoteRelease, effect::DropRemotePages, effect::AddReplicaPages,
-                            effect::PromoteReplicaPages, effect::LimitReplicaPages, effect::SetLeaseDeadline,
-                            effect::RemoveLender, effect::ExpectLenderUpgrade, effect::MeasureTransferRate,
-                            effect::ListColdPages, effect::ExposePages, effect::FencePages, effect::Log>;
+using Effect =
+    std::variant<effect::SendControl, effect::SendGossip, effect::PopulatePages, effect::DiscardPages,
+                 effect::StartTenant, effect::StopTenant, effect::AddLocalPages, effect::SetTargetPageCount,
+                 effect::ExpediteLocalPages, effect::SetAwaitsLentPages, effect::AddRemotePages,
+                 effect::ReleaseRemotePages, effect::CancelRemoteRelease, effect::DropRemotePages,
+                 effect::AddReplicaPages, effect::PromoteReplicaPages, effect::LimitReplicaPages,
+                 effect::SetLeaseDeadline, effect::RemoveLender, effect::ExpectLenderUpgrade,
+                 effect::MeasureTransferRate, effect::ListColdPages, effect::ExposePages, effect::FencePages,
+                 effect::AdoptRemotePages, effect::TransferPages, effect::Log>;
 
 }  // namespace memtide

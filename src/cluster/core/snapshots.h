@@ -49,7 +49,7 @@ struct TrackerCounters {
     visit(transferred_pages, granted_pages, recalled_pages, expired_pages, borrowed_pages, returned_pages,
           lost_pages, unreplaced_pages, requests_sent, requests_received, requests_refused, reconciliations,
           control_messages_sent, control_bytes_sent, gossip_messages_sent, gossip_bytes_sent,
-          invalid_messages, replica_requests_received, revoked_replica_pages, promoted_pages);
+          invalid_messages, replica_requests_received, revoked_replica_pages, promoted_pages, moved_pages);
   }
 
   uint64_t transferred_pages = 0;  // Between local tenants.
@@ -73,6 +73,7 @@ struct TrackerCounters {
   uint64_t replica_requests_received = 0;
   uint64_t revoked_replica_pages = 0;
   uint64_t promoted_pages = 0;  // Included in `granted_pages`.
+  uint64_t moved_pages = 0;     // Of either kind, leased to the new home of their tenant.
 };
 
 // What a server knows to be missing from its fleet, or wrong with it.
@@ -113,6 +114,7 @@ struct OwnedExtent {
   Incarnation owner_incarnation = 0;
   std::string owner_tenant;
   bool is_replica = false;
+  bool is_leased = false;  // Its owner can be this server, after a tenant has moved to one of its lenders.
 };
 
 struct BorrowedExtent {

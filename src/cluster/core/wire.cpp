@@ -9,6 +9,9 @@
 namespace memtide {
 namespace {
 
+constexpr uint32_t kMaxTicketPages = 8 * kMaxSessionPages;
+constexpr size_t kMaxTicketBytes = 8 * kMaxControlMessageBytes;
+
 template <typename Message>
 Result<Message> parse_message(std::string_view bytes, size_t max_bytes) {
   Message message;
@@ -49,6 +52,7 @@ bool is_heartbeat_valid(const wire::Heartbeat& heartbeat) {
          std::ranges::all_of(heartbeat.empty_pages(), is_valid) &&
          std::ranges::all_of(heartbeat.cold_pages(), is_valid) &&
          std::ranges::all_of(heartbeat.requests(), is_valid, &wire::Request::promoted_pages) &&
+         std::ranges::all_of(heartbeat.claims(), is_valid, &wire::TransferClaim::pages) &&
          std::ranges::all_of(heartbeat.bids(), is_bid_valid) &&
          std::ranges::all_of(heartbeat.requests(), is_bid_valid);
 }
@@ -61,6 +65,8 @@ bool is_renewal_valid(const wire::Renewal& renewal) {
                   are_extents_valid(change.recall(), page_budget) &&
                   are_extents_valid(change.replica_grant().pages(), page_budget) &&
                   are_extents_valid(change.promotion().pages(), page_budget) &&
+                  are_extents_valid(change.transfer().pages(), page_budget) &&
+                  are_extents_valid(change.transfer().replica_pages(), page_budget) &&
                   static_cast<size_t>(change.notice().steps_size()) <= kMaxNoticeSteps;
          });
 }
@@ -98,6 +104,22 @@ Result<wire::Gossip> parse_gossip(std::string_view bytes) {
     return make_error("a gossip message has an invalid member record");
   }
   return message;
+}
+
+Result<wire::TransferTicket> parse_ticket(std::string_view bytes) {
+  auto ticket = parse_message<wire::TransferTicket>(bytes, kMaxTicketBytes);
+  int64_t page_budget = kMaxTicketPages;
+  const auto is_valid = [&](const wire::TransferTicket::Lease& lease) {
+    int64_t session_budget = kMaxSessionPages;
+    const bool are_pages_valid = are_extents_valid(lease.pages(), session_budget) &&
+                                 are_extents_valid(lease.replica_pages(), session_budget);
+    page_budget -= kMaxSessionPages - session_budget;
+    return are_pages_valid && page_budget >= 0 && is_member_valid(lease.lender());
+  };
+  if (ticket && !std::ranges::all_of(ticket->leases(), is_valid)) {
+    return make_error("a transfer ticket has an invalid lender or extent");
+  }
+  return ticket;
 }
 
 Result<> validate_identity(const NodeIdentity& node) {

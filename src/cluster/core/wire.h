@@ -23,6 +23,7 @@ inline constexpr size_t kMaxNoticeSteps = 16;
 // After these succeed, every count and length in the message is within its limit.
 Result<wire::Control> parse_control(std::string_view bytes);
 Result<wire::Gossip> parse_gossip(std::string_view bytes);
+Result<wire::TransferTicket> parse_ticket(std::string_view bytes);
 bool is_member_valid(const wire::Member& member);
 Result<> validate_identity(const NodeIdentity& node);
 

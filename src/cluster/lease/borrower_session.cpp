@@ -76,7 +76,7 @@ void BorrowerSession::apply_renewal(const wire::Renewal& renewal) {
     apply_change(renewal.changes(static_cast<int>(applied_sequence_++ - preceding_sequence)));
   }
   retransmit_requests(send_time);
-  if (!is_confirmed_ && (!holdings_.empty() || !replicas_.empty())) {
+  if (!is_confirmed_ && (!holdings_.empty() || !replicas_.empty() || !transit_pages_.empty())) {
     is_confirmed_ = true;
     heartbeat_time_ = context_.now;
   }
@@ -135,6 +135,9 @@ void BorrowerSession::apply_change(const wire::Change& change) {
       break;
     case wire::Change::kPromotion:
       apply_promotion(change.promotion());
+      break;
+    case wire::Change::kTransfer:
+      apply_transfer(change.transfer());
       break;
     case wire::Change::kRecall:
       apply_recall(change.recall());
@@ -229,10 +232,22 @@ void BorrowerSession::apply_promotion(const wire::Grant& promotion) {
     callbacks_.report_gain(tenant, page_count, request->first_lender.value_or(0));
 }
 
+void BorrowerSession::apply_transfer(const wire::TransferLease& transfer) {
+  const auto claim = claims_.find(transfer.pages().tenant());
+  const bool is_awaited = claim != claims_.end() && !claim->second.is_answered &&
+                          claim->second.message.token() == transfer.token();
+  for (const wire::Extents* pages : {&transfer.pages(), &transfer.replica_pages()})
+    accept_pages(transit_pages_, *pages, is_awaited ? kUnlimitedPages : 0);
+  if (!is_awaited) return;
+  claim->second.is_answered = true;
+  claim->second.replica_pages = transfer.replica_pages();
+}
+
 void BorrowerSession::apply_recall(const wire::Extents& recall) {
   const TenantId tenant = recall.tenant();
   const std::vector<LeasedPage> pages = decode_extents(recall);
   heartbeat_time_ = context_.now;  // The acknowledgement ends the quarantine.
+  remove_pages(transit_pages_, tenant, pages);
   if (!drop_replica_pages(tenant, pages, Cause::kRecalled).empty()) {
     callbacks_.report_replica_outcome(false);
   }
@@ -256,12 +271,18 @@ void BorrowerSession::apply_notice(const wire::Notice& notice) {
   if (notice.needs_acknowledgement()) {
     heartbeat_time_ = context_.now;
   }
+  if (const auto transit = transit_pages_.find(notice.tenant()); transit != transit_pages_.end())
+    transit->second.apply_notice(notice, context_.now);
   const auto holding = holdings_.find(notice.tenant());
   if (holding == holdings_.end()) {
     return;
   }
   holding->second.apply_notice(notice, context_.now);
   if (notice.needs_acknowledgement()) request_cold_pages(notice.tenant());
+  plan_evacuation();
+}
+
+void BorrowerSession::plan_evacuation() {
   schedule_evacuations();
   measurement_time_ =
       std::min(measurement_time_, std::max(context_.now, last_measurement_time_ + kMinMeasurementInterval));
@@ -348,15 +369,20 @@ void BorrowerSession::measure_transfer_rate() {
   }
 }
 
-wire::Request& BorrowerSession::add_request(TenantId tenant, uint32_t page_count) {
-  wire::Request& request = *heartbeat_.add_requests();
-  request.set_id(++last_request_id_);
+wire::Request BorrowerSession::make_request(TenantId tenant) const {
+  wire::Request request;
   request.set_tenant(tenant);
   request.set_tenant_name(pool_.get_tenant_name(tenant));
-  request.set_page_count(page_count);
   request.set_zone(context_.node.zone);
   request.set_page_bytes(context_.node.page_bytes);
   request.set_worker_count(context_.worker_count);
+  return request;
+}
+
+wire::Request& BorrowerSession::add_request(TenantId tenant, uint32_t page_count) {
+  wire::Request& request = *heartbeat_.add_requests() = make_request(tenant);
+  request.set_id(++last_request_id_);
+  request.set_page_count(page_count);
   heartbeat_time_ = context_.now;
   return request;
 }
@@ -528,6 +554,75 @@ void BorrowerSession::remove_tenant(TenantId tenant) {
   replica_requests_.erase(tenant);
 }
 
+wire::TransferTicket::Lease BorrowerSession::detach_pages(TenantId tenant) {
+  const auto detach_holding = [&](std::map<TenantId, Holding>& holdings) {
+    const auto entry = holdings.extract(tenant);
+    if (entry.empty()) return encode_extents(tenant, {});
+    transit_pages_[tenant].pages.insert(entry.mapped().pages.begin(), entry.mapped().pages.end());
+    return encode_extents(tenant, entry.mapped().list_pages());
+  };
+  wire::TransferTicket::Lease lease;
+  lease.mutable_lender()->set_incarnation(lender_.incarnation);
+  lease.mutable_lender()->set_name(lender_.name);
+  lease.mutable_lender()->set_peer_address(lender_.peer_address);
+  lease.mutable_lender()->set_rack(lender_.rack);
+  *lease.mutable_pages() = detach_holding(holdings_);
+  *lease.mutable_replica_pages() = detach_holding(replicas_);
+  requests_.erase(tenant);
+  replica_requests_.erase(tenant);
+  return lease;
+}
+
+void BorrowerSession::claim_pages(TenantId tenant, const wire::TransferTicket& ticket,
+                                  const wire::TransferTicket::Lease& lease) {
+  wire::TransferClaim& message = (claims_[tenant] = {.lease = lease}).message;
+  message.set_source(ticket.source());
+  message.set_token(ticket.authorization().token());
+  *message.mutable_pages() = lease.pages();
+  message.mutable_pages()->MergeFrom(lease.replica_pages());
+  *message.mutable_request() = make_request(tenant);
+  heartbeat_time_ = context_.now;
+}
+
+bool BorrowerSession::has_open_claim(TenantId tenant) const {
+  const auto claim = claims_.find(tenant);
+  return claim != claims_.end() && !claim->second.is_answered;
+}
+
+std::vector<TransferredPage> BorrowerSession::attach_pages(TenantId tenant,
+                                                           std::vector<LeasedPage>& promoted) {
+  const auto claim = claims_.extract(tenant);
+  if (claim.empty() || !transit_pages_.contains(tenant)) return {};
+  Holding holding = std::move(transit_pages_.extract(tenant).mapped());
+  const auto generations = holding.pages;
+  for (const LeasedPage& page : holding.remove_pages(decode_extents(claim.mapped().replica_pages)))
+    replicas_[tenant].pages.emplace(page.page, page.generation);
+  std::vector<TransferredPage> pages;
+  const wire::TransferTicket::Lease& lease = claim.mapped().lease;
+  for (const bool is_replica : {false, true}) {
+    for (const auto& [page, old_generation] :
+         decode_extents(is_replica ? lease.replica_pages() : lease.pages())) {
+      const auto held = generations.find(page);
+      if (held == generations.end()) continue;
+      pages.push_back({page, old_generation, held->second, is_replica});
+      if (is_replica && holding.pages.contains(page)) promoted.push_back({page, held->second});
+    }
+  }
+  if (!holding.pages.empty()) {
+    holding.is_leaving = is_leaving();
+    holding.last_grant_time = context_.now;
+    holdings_[tenant] = std::move(holding);
+    plan_evacuation();
+  }
+  return pages;
+}
+
+void BorrowerSession::return_transit_pages(TenantId tenant) {
+  claims_.erase(tenant);
+  if (const auto transit = transit_pages_.find(tenant); transit != transit_pages_.end())
+    return_pages(tenant, remove_pages(transit_pages_, tenant, transit->second.list_pages()));
+}
+
 TimePoint BorrowerSession::get_request_deadline(const OpenRequest& request) const {
   const bool is_answered = renewed_send_time_ >= request.send_time;
   return request.send_time + (is_answered ? kRequestTimeout : kUnansweredRequestTimeout);
@@ -669,7 +764,7 @@ TimePoint BorrowerSession::get_next_deadline() const {
 
 bool BorrowerSession::is_unused() const {
   return holdings_.empty() && requests_.empty() && replicas_.empty() && replica_requests_.empty() &&
-         context_.now >= heartbeat_time_;
+         transit_pages_.empty() && claims_.empty() && context_.now >= heartbeat_time_;
 }
 
 wire::Control BorrowerSession::make_message() const {
@@ -706,8 +801,16 @@ void BorrowerSession::flush_heartbeat() {
       *heartbeat.add_inventory() = encode_extents(tenant, holding.list_pages());
     }
   }
-  for (const auto& [tenant, replicas] : replicas_) {
-    if (heartbeat.has_inventory()) *heartbeat.add_inventory() = encode_extents(tenant, replicas.list_pages());
+  for (const auto* holdings : {&replicas_, &transit_pages_}) {
+    for (const auto& [tenant, holding] : *holdings) {
+      if (heartbeat.has_inventory())
+        *heartbeat.add_inventory() = encode_extents(tenant, holding.list_pages());
+    }
+  }
+  for (const auto& [tenant, authorization] : context_.transfer_authorizations)
+    *heartbeat.add_authorizations() = authorization;
+  for (const auto& [tenant, claim] : claims_) {
+    if (!claim.is_answered) *heartbeat.add_claims() = claim.message;
   }
   context_.send_control(lender_.peer_address, message);
   last_send_time_ = context_.now;

@@ -62,6 +62,15 @@ class BorrowerSession {
     uint32_t granted_pages = 0;
     TimePoint deadline;
   };
+  // For the pages of a tenant that has moved to this server.
+  struct Claim {
+    void visit_state(auto& visit) { visit(lease, message, is_answered, replica_pages); }
+
+    wire::TransferTicket::Lease lease;
+    wire::TransferClaim message;
+    bool is_answered = false;
+    wire::Extents replica_pages;  // Of the answer. A promotion may have been under way at the commit.
+  };
 
   BorrowerSession(TrackerContext& context, const LocalPool& pool, const BorrowerCallbacks& callbacks,
                   NodeIdentity lender, uint64_t id);
@@ -98,6 +107,18 @@ class BorrowerSession {
   void send_cold_pages(TenantId tenant, std::span<const LeasedPage> pages);
   // Drops and returns all pages of `tenant`, and discards its request.
   void remove_tenant(TenantId tenant);
+  // Puts all pages of `tenant` in transit, discards its requests, and returns the pages.
+  wire::TransferTicket::Lease detach_pages(TenantId tenant);
+  // Asks the lender for the pages of `lease`, which are in transit from its answer until attach_pages.
+  void claim_pages(TenantId tenant, const wire::TransferTicket& ticket,
+                   const wire::TransferTicket::Lease& lease);
+  bool has_open_claim(TenantId tenant) const;
+  // Ends the tenant's claim, and returns the pages that it has gained. The lender has meanwhile promoted
+  // those that are appended to `promoted`.
+  std::vector<TransferredPage> attach_pages(TenantId tenant, std::vector<LeasedPage>& promoted);
+  // Returns the tenant's pages in transit to the lender, and discards its claim.
+  void return_transit_pages(TenantId tenant);
+  void expedite_heartbeat() { heartbeat_time_ = context_.now; }
   // While the lender is unreachable, all pages count as noticed.
   void set_reachable(bool is_reachable);
   // Notices start their evacuation in time for the higher of the last two samples.
@@ -138,13 +159,15 @@ class BorrowerSession {
           penalty_end_time_, renewed_send_time_, heartbeat_time_, heartbeat_, heartbeat_sequence_,
           last_send_time_, applied_sequence_, is_confirmed_, last_request_id_, measured_bytes_per_second_,
           measurement_time_, last_measurement_time_, last_sample_bytes_per_second_, last_sample_time_,
-          late_renewal_time_, lender_supply_, borrower_count_, replicas_, replica_requests_, supply_time_);
+          late_renewal_time_, lender_supply_, borrower_count_, replicas_, replica_requests_, supply_time_,
+          transit_pages_, claims_);
   }
 
  private:
   wire::Control make_message() const;
   void extend_deadline(const wire::Renewal& renewal);
   void apply_change(const wire::Change& change);
+  wire::Request make_request(TenantId tenant) const;
   wire::Request& add_request(TenantId tenant, uint32_t page_count);
   // Adds up to `allowance` of `pages` to the tenant's entry of `holdings`, and returns the others to the
   // lender.
@@ -156,9 +179,12 @@ class BorrowerSession {
   void apply_grant(const wire::Grant& grant);
   void apply_replica_grant(const wire::Grant& grant);
   void apply_promotion(const wire::Grant& promotion);
+  void apply_transfer(const wire::TransferLease& transfer);
   void apply_recall(const wire::Extents& recall);
   void apply_outcome(const wire::Outcome& outcome);
   void apply_notice(const wire::Notice& notice);
+  // Starts to act on a new notice.
+  void plan_evacuation();
   // Does nothing if the lender takes all of the tenant's pages in any case.
   void request_cold_pages(TenantId tenant);
   void schedule_evacuations();
@@ -214,6 +240,9 @@ class BorrowerSession {
   std::map<TenantId, Holding> replicas_;  // Only their `pages` are used. None is empty.
   std::map<TenantId, ReplicaRequest> replica_requests_;
   TimePoint supply_time_;  // When `lender_supply_` arrived.
+  // The pages of moving tenants. They are leased to this server, but no cache uses them. None is empty.
+  std::map<TenantId, Holding> transit_pages_;
+  std::map<TenantId, Claim> claims_;
 };
 
 }  // namespace memtide

@@ -323,7 +323,9 @@ void Borrowing::shut_down() {
 
 uint32_t Borrowing::get_page_limit(TenantId tenant) const {
   const LocalTenant* record = pool_.find_tenant(tenant);
-  return record != nullptr && pool_.get_mode() == TradingMode::kFleet ? record->settings.max_remote_pages : 0;
+  const bool can_borrow = record != nullptr && pool_.get_mode() == TradingMode::kFleet &&
+                          !context_.transferring_tenants.contains(tenant);
+  return can_borrow ? record->settings.max_remote_pages : 0;
 }
 
 Borrowing::PageCounts Borrowing::count_pages(TenantId tenant) const {

@@ -56,6 +56,9 @@ class Borrowing {
   void shut_down();
 
   const std::map<Incarnation, BorrowerSession>& get_sessions() const { return sessions_; }
+  // For LeaseTransfers.
+  std::map<Incarnation, BorrowerSession>& get_sessions() { return sessions_; }
+  BorrowerSession& open_session(const NodeIdentity& lender);
 
   void visit_state(auto& visit) {
     visit(visit.construct_values(sessions_,
@@ -82,7 +85,6 @@ class Borrowing {
   // Reduces `page_count` to what the tenant may request at `lender` with `bid`.
   uint32_t limit_request(TenantId tenant, Incarnation lender, size_t page_count,
                          const std::string& bid) const;
-  BorrowerSession& open_session(const NodeIdentity& lender);
   void record_replica_outcome(bool is_granted);
   PageCounts count_pages(TenantId tenant) const;
 

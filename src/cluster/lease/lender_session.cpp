@@ -1,6 +1,7 @@
 #include "cluster/lease/lender_session.h"
 
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
 #include "cluster/core/wire.h"
@@ -29,6 +30,16 @@ std::vector<LeasedPage> list_newest_pages(const LenderSession::PageSet& pages, s
     newest.push_back({.page = entry->second, .generation = entry->first});
   }
   return newest;
+}
+
+// Those of `pages` that `extents` lists, each once.
+std::vector<LeasedPage> find_listed_pages(const wire::Extents& extents, const LenderSession::PageSet& pages) {
+  absl::btree_set<PageIndex> found;
+  std::vector<LeasedPage> listed = decode_extents(extents);
+  std::erase_if(listed, [&](const LeasedPage& page) {
+    return !pages.contains({page.generation, page.page}) || !found.insert(page.page).second;
+  });
+  return listed;
 }
 
 // The pages that the borrower has reported as empty, then those that it has reported as its coldest, and then
@@ -118,6 +129,7 @@ std::vector<PageBatch> LenderSession::apply_heartbeat(const wire::Heartbeat& hea
     }
   }
   record_page_hints(heartbeat);
+  authorizations_.assign(heartbeat.authorizations().begin(), heartbeat.authorizations().end());
   std::vector<PageBatch> batches;
   for (const wire::Extents& extents : heartbeat.returns()) {
     accept_returns(extents.tenant(), decode_extents(extents), batches);
@@ -277,12 +289,17 @@ void LenderSession::renew_bid(Lease& lease, const wire::Request& request) const 
   lease.last_grant_time = context_.now;
 }
 
-void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIndex> pages) {
+LenderSession::Lease& LenderSession::open_lease(const wire::Request& request) {
   Lease& lease = leases_[request.tenant()];
   if (lease.owner == kNoOwner) {
     lease.owner = pool_.get_ledger().add_remote_owner();
     lease.tenant_name = request.tenant_name();
   }
+  return lease;
+}
+
+void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIndex> pages) {
+  Lease& lease = open_lease(request);
   const bool is_for_replicas = request.is_for_replicas();
   if (!is_for_replicas) {
     renew_bid(lease, request);
@@ -310,13 +327,7 @@ void LenderSession::grant_pages(const wire::Request& request, std::vector<PageIn
 std::vector<LeasedPage> LenderSession::find_promotable_pages(const wire::Request& request) const {
   const auto lease = leases_.find(request.tenant());
   if (lease == leases_.end()) return {};
-  absl::btree_set<PageIndex> found;
-  std::vector<LeasedPage> pages = decode_extents(request.promoted_pages());
-  std::erase_if(pages, [&](const LeasedPage& page) {
-    return !lease->second.replica_pages.contains({page.generation, page.page}) ||
-           !found.insert(page.page).second;
-  });
-  return pages;
+  return find_listed_pages(request.promoted_pages(), lease->second.replica_pages);
 }
 
 void LenderSession::promote_pages(const wire::Request& request, std::vector<LeasedPage> pages) {
@@ -332,6 +343,89 @@ void LenderSession::promote_pages(const wire::Request& request, std::vector<Leas
   wire::Grant& promotion = *append_change().change.mutable_promotion();
   promotion.set_request_id(request.id());
   *promotion.mutable_pages() = encode_extents(request.tenant(), std::move(pages));
+}
+
+std::vector<LeasedPage> LenderSession::find_claimed_pages(const wire::TransferClaim& claim) const {
+  const auto lease = leases_.find(claim.pages().tenant());
+  if (lease == leases_.end()) return {};
+  std::vector<LeasedPage> pages = find_listed_pages(claim.pages(), lease->second.pages);
+  std::ranges::copy(find_listed_pages(claim.pages(), lease->second.replica_pages), std::back_inserter(pages));
+  return pages;
+}
+
+bool LenderSession::is_authorized(const wire::TransferClaim& claim, Incarnation destination) const {
+  return std::ranges::any_of(authorizations_, [&](const wire::TransferAuthorization& authorization) {
+    return authorization.tenant() == claim.pages().tenant() && authorization.destination() == destination &&
+           authorization.token() == claim.token();
+  });
+}
+
+// The token proves that the borrower has stopped using the pages, so they need no quarantine.
+LenderSession::Lease LenderSession::detach_pages(TenantId tenant, std::vector<LeasedPage> pages) {
+  Lease& lease = leases_.at(tenant);
+  Lease detached{.last_grant_time = lease.last_grant_time, .bid = lease.bid};
+  PendingChange& pending = append_change();
+  std::vector<PageIndex> indexes;
+  for (const LeasedPage& page : pages) {
+    const std::pair key(page.generation, page.page);
+    const bool is_replica = lease.replica_pages.contains(key);
+    (is_replica ? lease.replica_pages : lease.pages).erase(key);
+    (is_replica ? detached.replica_pages : detached.pages).insert(key);
+    pending.digest_delta -= hash_leased_page(tenant, page);
+    indexes.push_back(page.page);
+  }
+  digest_ += pending.digest_delta;
+  *pending.change.mutable_recall() = encode_extents(tenant, std::move(pages));
+  pool_.get_ledger().transfer_pages(indexes, lease.owner, pool_.get_escrow()).value();
+  // The borrower is about to return its other pages, so those serve the earliest notices.
+  uint32_t remaining_pages = lease.pages.size();
+  for (Notice& notice : lease.notices) {
+    Notice moved = notice;
+    notice.page_count = std::min(notice.page_count, remaining_pages);
+    remaining_pages -= notice.page_count;
+    moved.page_count -= notice.page_count;
+    if (moved.page_count > 0) detached.notices.push_back(moved);
+  }
+  std::erase_if(lease.notices, [](const Notice& notice) { return notice.page_count == 0; });
+  return detached;
+}
+
+void LenderSession::attach_pages(const wire::TransferClaim& claim, const Lease& detached) {
+  PendingChange& pending = append_change();
+  wire::TransferLease& transfer = *pending.change.mutable_transfer();
+  transfer.set_token(claim.token());
+  const TenantId tenant = claim.request().tenant();
+  transfer.mutable_pages()->set_tenant(tenant);
+  std::vector<PageIndex> indexes;
+  for (const PageSet* pages : {&detached.pages, &detached.replica_pages})
+    std::ranges::copy(std::views::values(*pages), std::back_inserter(indexes));
+  if (indexes.empty()) return;
+  Lease& lease = open_lease(claim.request());
+  lease.bid = detached.bid;
+  lease.last_grant_time = detached.last_grant_time;
+  const LeaseGeneration generation =
+      pool_.get_ledger().transfer_pages(indexes, pool_.get_escrow(), lease.owner).value();
+  const auto add_pages = [&](const PageSet& source, PageSet& target) {
+    std::vector<LeasedPage> leased;
+    for (const PageIndex page : std::views::values(source)) {
+      target.emplace(generation, page);
+      leased.push_back({.page = page, .generation = generation});
+      pending.digest_delta += hash_leased_page(tenant, leased.back());
+    }
+    return encode_extents(tenant, std::move(leased));
+  };
+  *transfer.mutable_pages() = add_pages(detached.pages, lease.pages);
+  *transfer.mutable_replica_pages() = add_pages(detached.replica_pages, lease.replica_pages);
+  digest_ += pending.digest_delta;
+  pending.granted_generation = generation;
+  context_.counters.moved_pages += indexes.size();
+  context_.emit_effect(
+      effect::TransferPages{.borrower = borrower_, .generation = generation, .pages = std::move(indexes)});
+  for (Notice notice : detached.notices) {
+    // The former borrower has returned no page since the commit.
+    notice.expiry = std::max(notice.expiry, context_.now + notice.progress_timeout);
+    add_notice(tenant, notice);
+  }
 }
 
 void LenderSession::finish_request(uint64_t request_id, std::string quote) {
@@ -564,7 +658,8 @@ void LenderSession::flush_renewal(uint32_t borrower_count) {
   }
   sent_sequence_ = last_sequence_;
   renewal.set_needs_inventory(std::exchange(needs_inventory_, false));
-  *renewal.mutable_supply() = encode_supply(connection_count_ == 0U ? Supply{} : context_.supply);
+  const bool can_borrow = connection_count_ != 0U && borrower_ != context_.node.incarnation;
+  *renewal.mutable_supply() = encode_supply(can_borrow ? context_.supply : Supply{});
   context_.send_control(borrower_address_, message);
 }
 

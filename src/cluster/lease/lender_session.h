@@ -92,6 +92,14 @@ class LenderSession {
   std::vector<LeasedPage> find_promotable_pages(const wire::Request& request) const;
   // Takes some of those.
   void promote_pages(const wire::Request& request, std::vector<LeasedPage> pages);
+  // Those of the claim's pages that this borrower still holds.
+  std::vector<LeasedPage> find_claimed_pages(const wire::TransferClaim& claim) const;
+  // True if this borrower's latest heartbeat has authorized `destination` to make `claim`.
+  bool is_authorized(const wire::TransferClaim& claim, Incarnation destination) const;
+  // Moves the result of find_claimed_pages to escrow without a fence, and returns it with its notices.
+  Lease detach_pages(TenantId tenant, std::vector<LeasedPage> pages);
+  // Leases the result of another session's detach_pages, which may be empty, and answers `claim`.
+  void attach_pages(const wire::TransferClaim& claim, const Lease& detached);
   void finish_request(uint64_t request_id, std::string quote);
 
   // Takes back the pages that cost the borrower the least, and quarantines them.
@@ -136,7 +144,7 @@ class LenderSession {
     visit(borrower_, id_, borrower_address_, borrower_name_, leases_, digest_, term_start_, lease_expiry_,
           session_expiry_, heartbeat_sequence_, heartbeat_send_time_, changes_, last_sequence_,
           sent_sequence_, acknowledged_generation_, is_renewal_due_, needs_inventory_, is_silent_,
-          is_overdue_, connection_count_);
+          is_overdue_, connection_count_, authorizations_);
   }
 
  private:
@@ -159,6 +167,7 @@ class LenderSession {
   TimePoint get_overdue_time() const;
   void record_page_hints(const wire::Heartbeat& heartbeat);
   void announce_notices(TenantId tenant, const Lease& lease);
+  Lease& open_lease(const wire::Request& request);
   // Starts the lease's next grant or promotion.
   void renew_bid(Lease& lease, const wire::Request& request) const;
   // Fences `pages`, and moves them from `source`, which is a set of `lease`, to escrow.
@@ -197,6 +206,7 @@ class LenderSession {
   bool is_silent_ = false;
   bool is_overdue_ = false;
   std::optional<uint64_t> connection_count_;  // From the first request on.
+  std::vector<wire::TransferAuthorization> authorizations_;
 };
 
 }  // namespace memtide

@@ -3,6 +3,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "cluster/core/wire.h"
+
 namespace memtide {
 namespace {
 
@@ -21,6 +23,10 @@ constexpr Duration kMinSuspension = 2s;
 constexpr uint64_t kExtraConnectionCount = 3;
 constexpr uint32_t kDefaultWorkerCount = 8;
 constexpr Duration kRefusalWarningInterval = 1min;
+
+uint64_t count_connections(const wire::Request& request) {
+  return kExtraConnectionCount + (request.worker_count() == 0 ? kDefaultWorkerCount : request.worker_count());
+}
 
 }  // namespace
 
@@ -62,6 +68,36 @@ void Lending::on_heartbeat(const wire::Control& message) {
   for (const wire::Request& request : message.heartbeat().requests()) {
     open_order(message.borrower(), request);
   }
+  for (const wire::TransferClaim& claim : message.heartbeat().claims()) {
+    transfer_lease(message.borrower(), claim);
+  }
+}
+
+bool Lending::is_compatible(const wire::Request& request) const {
+  return request.zone() == context_.node.zone && request.page_bytes() == context_.node.page_bytes;
+}
+
+// A repeated claim finds no page, and its empty answer follows the first one.
+void Lending::transfer_lease(Incarnation destination, const wire::TransferClaim& claim) {
+  LenderSession& session = sessions_.at(destination);
+  const auto source = sessions_.find(claim.source());
+  std::vector<LeasedPage> pages;
+  if (source != sessions_.end() && is_compatible(claim.request()))
+    pages = source->second.find_claimed_pages(claim);
+  if (pages.empty() ||
+      session.get_page_count() + session.get_replica_page_count() + pages.size() > kMaxSessionPages) {
+    session.attach_pages(claim, {});
+    return;
+  }
+  // The authorization may be on its way, and the destination repeats its claim.
+  if (!source->second.is_authorized(claim, destination)) return;
+  // A refusal for lack of descriptors would lose items.
+  if (session.get_connection_count() == 0) {
+    session.set_connection_count(count_connections(claim.request()));
+    admitted_connection_count_ += session.get_connection_count();
+  }
+  session.attach_pages(claim, source->second.detach_pages(claim.pages().tenant(), std::move(pages)));
+  if (session.has_notices()) noticed_borrowers_.insert(destination);
 }
 
 // Otherwise each borrower in the fleet would take the pages that the previous one left, and learn the same.
@@ -112,8 +148,7 @@ bool Lending::try_admit_borrower(LenderSession& session, const wire::Request& re
     return true;
   }
   const uint64_t admitted_count = admitted_connection_count_;
-  const uint64_t count =
-      kExtraConnectionCount + (request.worker_count() == 0 ? kDefaultWorkerCount : request.worker_count());
+  const uint64_t count = count_connections(request);
   // Holders of replicas leave half of the descriptors to other borrowers.
   if (request.is_for_replicas() && admitted_count + count > context_.max_borrower_connections / 2)
     return false;
@@ -136,10 +171,8 @@ void Lending::open_order(Incarnation borrower, const wire::Request& request) {
   LenderSession& session = sessions_.at(borrower);
   const LeaseId lease{.borrower = borrower, .tenant = request.tenant()};
   uint32_t remaining_pages = std::min(request.page_count(), kMaxRequestPages);
-  const bool is_compatible =
-      request.zone() == context_.node.zone && request.page_bytes() == context_.node.page_bytes;
   Order order{.borrower = borrower, .request = request, .deadline = context_.now + kOrderTimeout};
-  if (is_compatible && can_lend() && session.can_grant(lease.tenant, remaining_pages) &&
+  if (is_compatible(request) && can_lend() && session.can_grant(lease.tenant, remaining_pages) &&
       try_admit_borrower(session, request)) {
     if (request.has_promoted_pages()) {
       promote_pages(order, session);

@@ -105,6 +105,9 @@ class Lending {
   // False if the borrower's connections would exceed max_borrower_connections.
   bool try_admit_borrower(LenderSession& session, const wire::Request& request);
   void open_order(Incarnation borrower, const wire::Request& request);
+  bool is_compatible(const wire::Request& request) const;
+  // Gives `destination` the pages of a tenant that has moved there.
+  void transfer_lease(Incarnation destination, const wire::TransferClaim& claim);
   // Sells the replica pages that the request names.
   void promote_pages(Order& order, LenderSession& session);
   // From the largest holders first, and from those that have not answered a revocation last.

@@ -18,6 +18,11 @@ std::map<TenantId, uint32_t> count_long_notice_pages(const Borrowing& borrowing,
   return page_counts;
 }
 
+// A server is its own lender only for the pages that a tenant held there before it moved.
+bool can_borrow_from(const NodeIdentity* lender, const NodeIdentity& self) {
+  return lender != nullptr && lender->incarnation != self.incarnation && can_trade(*lender, self);
+}
+
 void append_lent_leases(Incarnation borrower, const LenderSession& session, std::vector<LentLease>& leases) {
   for (const auto& [tenant, lease] : session.get_leases()) {
     if (!lease.pages.empty()) {
@@ -322,17 +327,14 @@ uint32_t Mechanism::transfer_pages_with_notice(TenantId donor, TenantId receiver
 uint32_t Mechanism::request_pages(TenantId tenant, Incarnation lender, uint32_t page_count, std::string bid,
                                   const TradeReason& reason) {
   const NodeIdentity* node = find_node(lender);
-  if (node == nullptr || !can_trade(*node, context.node)) {
-    return 0;
-  }
-  return borrowing.request_pages(tenant, *node, page_count, std::move(bid), reason);
+  return can_borrow_from(node, context.node)
+             ? borrowing.request_pages(tenant, *node, page_count, std::move(bid), reason)
+             : 0;
 }
 
 uint32_t Mechanism::request_replica_pages(TenantId tenant, Incarnation lender, uint32_t page_count) {
   const NodeIdentity* node = find_node(lender);
-  return node != nullptr && can_trade(*node, context.node)
-             ? borrowing.request_replica_pages(tenant, *node, page_count)
-             : 0;
+  return can_borrow_from(node, context.node) ? borrowing.request_replica_pages(tenant, *node, page_count) : 0;
 }
 
 uint32_t Mechanism::recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,

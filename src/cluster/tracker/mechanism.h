@@ -5,6 +5,7 @@
 
 #include "cluster/core/policy.h"
 #include "cluster/lease/borrowing.h"
+#include "cluster/lease/lease_transfers.h"
 #include "cluster/lease/lending.h"
 #include "cluster/membership/gossip.h"
 #include "cluster/tracker/tracker.h"
@@ -77,13 +78,16 @@ struct Mechanism : Market {
   LedgerSnapshot make_ledger_snapshot(TimePoint now) const;
 
   // Without the policy.
-  void visit_state(auto& visit) { visit(context, pool, lending, borrowing, gossip, is_supply_stale); }
+  void visit_state(auto& visit) {
+    visit(context, pool, lending, borrowing, gossip, is_supply_stale, transfers);
+  }
 
   TrackerContext context;
   std::unique_ptr<MarketPolicy> policy;
   LocalPool pool;
   Lending lending;
   Borrowing borrowing;
+  LeaseTransfers transfers{context, borrowing};
   Gossip gossip;
   bool is_supply_stale = true;
   ReplicaLister replica_lister;

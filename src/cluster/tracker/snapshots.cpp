@@ -25,7 +25,8 @@ std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
     for (const auto& [tenant, lease] : session.get_leases()) {
       owners[lease.owner] = {.owner_node = session.get_borrower_name(),
                              .owner_incarnation = borrower,
-                             .owner_tenant = lease.tenant_name};
+                             .owner_tenant = lease.tenant_name,
+                             .is_leased = true};
       if (!lease.replica_pages.empty()) replica_pages[lease.owner] = &lease.replica_pages;
     }
   }

@@ -34,6 +34,7 @@ struct Tracker::Parts : Mechanism {
     if (is_stopping && has_recalled_pages()) {
       borrowing.shut_down();
     }
+    transfers.advance_transfers();
     lending.advance_orders();
     lending.settle_replica_pages(lending.can_host_replicas());
     borrowing.limit_replica_pages();
@@ -49,8 +50,8 @@ struct Tracker::Parts : Mechanism {
     lending.flush_renewals();
     borrowing.flush_heartbeats();
     pool.publish_settings();
-    next_deadline =
-        std::min({lending.get_next_deadline(), borrowing.get_next_deadline(), pool.get_next_deadline()});
+    next_deadline = std::min({lending.get_next_deadline(), borrowing.get_next_deadline(),
+                              pool.get_next_deadline(), transfers.get_next_deadline()});
   }
 
   bool has_recalled_pages() const {
@@ -100,6 +101,7 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
   parts.begin_step(now);
   for (const TenantId tenant : parts.pool.find_removed_tenants(settings)) {
     parts.borrowing.remove_tenant(tenant);
+    parts.transfers.remove_tenant(tenant);
     if (parts.pool.find_tenant(tenant)->replica_pages > 0)
       parts.lending.settle_replica_pages(/*can_host=*/false);
   }
@@ -261,6 +263,33 @@ void Tracker::on_tenant_stopped(TenantId tenant, TimePoint now) {
   parts_->begin_step(now);
   parts_->pool.on_tenant_stopped(tenant);
   parts_->end_step_and_plan();
+}
+
+void Tracker::authorize_lease_transfer(TenantId tenant, Incarnation destination, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->transfers.authorize_transfer(tenant, destination);
+  parts_->end_step();
+}
+
+void Tracker::cancel_lease_transfer(TenantId tenant, TimePoint now) {
+  parts_->begin_step(now);
+  parts_->transfers.cancel_transfer(tenant);
+  parts_->end_step();
+}
+
+std::string Tracker::commit_lease_transfer(TenantId tenant, TimePoint now) {
+  parts_->begin_step(now);
+  std::string ticket = parts_->transfers.commit_transfer(tenant);
+  parts_->end_step();
+  return ticket;
+}
+
+Result<> Tracker::claim_leases(TenantId tenant, std::string_view ticket, Duration timeout, TimePoint now) {
+  if (parts_->pool.find_tenant(tenant) == nullptr) return make_error("this server has no tenant {}", tenant);
+  parts_->begin_step(now);
+  Result<> result = parts_->transfers.claim_leases(tenant, ticket, timeout);
+  parts_->end_step();
+  return result;
 }
 
 uint32_t Tracker::recall_lent_pages(uint32_t max_page_count, TimePoint now) {

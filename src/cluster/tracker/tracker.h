@@ -82,6 +82,19 @@ class Tracker {
                                 TimePoint now);
   void on_tenant_stopped(TenantId tenant, TimePoint now);
 
+  // The source of a move lets `destination` take over the tenant's leases. The tenant keeps trading.
+  void authorize_lease_transfer(TenantId tenant, Incarnation destination, TimePoint now);
+  // Does nothing after the commit.
+  void cancel_lease_transfer(TenantId tenant, TimePoint now);
+  // Ends the tenant's use of its remote pages, without an effect for its cache, which must start no further
+  // upload. Returns the ticket for claim_leases, which is valid for as long as an unrenewed lease is.
+  // Requires authorize_lease_transfer. Call it once.
+  std::string commit_lease_transfer(TenantId tenant, TimePoint now);
+  // The destination of a move drops the remote pages of `tenant`, and asks for those of `ticket`. One
+  // effect::AdoptRemotePages follows when all lenders have answered, or after `timeout`. A repeated call
+  // does nothing.
+  Result<> claim_leases(TenantId tenant, std::string_view ticket, Duration timeout, TimePoint now);
+
   // Takes back up to `max_page_count` lent pages at once, and returns their count. Lending may resume.
   uint32_t recall_lent_pages(uint32_t max_page_count, TimePoint now);
   // Stops lending. Borrowers have `notice` to move their items; what remains then is recalled.

@@ -325,6 +325,11 @@ void ControlPlane::apply_effect(const effect::DropRemotePages& effect) {
   tracker_.record_dropped_items(effect, cache.drop_remote_pages(effect.lender, effect.pages, effect.cause));
 }
 
+void ControlPlane::apply_effect(const effect::AdoptRemotePages& effect) {
+  adoption_handler_(effect);
+  tenants_.at(effect.tenant)->expedite_report();
+}
+
 void ControlPlane::apply_effect(const effect::SetLeaseDeadline& effect) {
   std::shared_ptr<Lender>& lender = lenders_[effect.lender];
   if (!lender) lender = std::make_shared<Lender>(effect.lender, effect.address, effect.rack);
@@ -359,6 +364,11 @@ void ControlPlane::apply_effect(const effect::ListColdPages& effect) {
 void ControlPlane::apply_effect(const effect::ExposePages& effect) {
   for (const PageIndex page : effect.pages)
     host_.get_fence().grant_page({effect.borrower, page, effect.generation});
+}
+
+void ControlPlane::apply_effect(const effect::TransferPages& effect) {
+  for (const PageIndex page : effect.pages)
+    host_.get_fence().transfer_page({effect.borrower, page, effect.generation});
 }
 
 void ControlPlane::apply_effect(const effect::FencePages& effect) {

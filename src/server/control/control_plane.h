@@ -57,6 +57,10 @@ class ControlPlane {
   TimePoint get_wake_time() const;
   void execute_effects();
   void execute_effect(Effect& effect);
+  // `handler` gives the tenant's cache the result of Tracker::claim_leases, before it returns.
+  void set_adoption_handler(std::function<void(const effect::AdoptRemotePages&)> handler) {
+    adoption_handler_ = std::move(handler);
+  }
   // Null if this server has no session with `lender`.
   Lender* find_lender(Incarnation lender) const;
 
@@ -88,12 +92,14 @@ class ControlPlane {
   void apply_effect(const effect::PromoteReplicaPages& effect);
   void apply_effect(const effect::LimitReplicaPages& effect);
   void apply_effect(const effect::DropRemotePages& effect);
+  void apply_effect(const effect::AdoptRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
   void apply_effect(const effect::ExpectLenderUpgrade& effect) const;
   void apply_effect(const effect::MeasureTransferRate& effect);
   void apply_effect(const effect::ListColdPages& effect);
   void apply_effect(const effect::ExposePages& effect);
+  void apply_effect(const effect::TransferPages& effect);
   void apply_effect(const effect::FencePages& effect);
   static void apply_effect(const effect::Log& effect);
 
@@ -111,6 +117,7 @@ class ControlPlane {
   TimePoint next_maintenance_time_;
   std::map<TenantId, ManagedCache*> tenants_;
   std::unordered_map<Incarnation, std::shared_ptr<Lender>> lenders_;
+  std::function<void(const effect::AdoptRemotePages&)> adoption_handler_;
 };
 
 }  // namespace memtide

@@ -68,6 +68,15 @@ void PageFence::grant_page(const PageCapability& capability) {
   stripe.entries[capability.page] = {.borrower = capability.borrower, .generation = capability.generation};
 }
 
+void PageFence::transfer_page(const PageCapability& capability) {
+  Stripe& stripe = get_stripe(capability.page);
+  const std::scoped_lock lock(stripe.mutex);
+  Entry& entry = stripe.entries[capability.page];
+  entry = {.borrower = capability.borrower,
+           .generation = capability.generation,
+           .readable_ranges = std::move(entry.readable_ranges)};
+}
+
 void PageFence::revoke_page(PageIndex page) {
   Stripe& stripe = get_stripe(page);
   const std::scoped_lock lock(stripe.mutex);

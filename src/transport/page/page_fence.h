@@ -39,6 +39,9 @@ class PageFence {
 
   // Starts a lease in which nothing is readable yet.
   void grant_page(const PageCapability& capability);
+  // Starts a lease in which the bytes of the previous one stay readable. It ends that one as revoke_page
+  // does.
+  void transfer_page(const PageCapability& capability);
   void revoke_page(PageIndex page);
 
   // A write replaces a range of the page in steps. It fails as soon as the lease ends or a write to the

@@ -6,6 +6,7 @@
 #include "tools/sim/faults/promise_checker.h"
 #include "tools/sim/faults/random_policy.h"
 #include "tools/sim/faults/synthetic_workload.h"
+#include "tools/sim/faults/tenant_mover.h"
 #include "tools/sim/faults/violation.h"
 
 namespace memtide::sim {
@@ -63,7 +64,8 @@ class FaultScenario {
   explicit FaultScenario(const ScenarioOptions& options)
       : options_(options),
         fleet_(make_fleet_options()),
-        injector_(fleet_, [this](const std::string& text) { trace_event(text); }) {}
+        injector_(fleet_, [this](const std::string& text) { trace_event(text); }),
+        mover_(fleet_, [this](const std::string& text) { trace_event(text); }) {}
 
   ScenarioResult run_scenario() {
     try {
@@ -128,7 +130,9 @@ class FaultScenario {
     while (events.get_time().time_since_epoch() < options_.fault_duration) {
       events.run_for(random.draw_duration({}, max_gap));
       injector_.inject_random_fault();
+      if (options_.moves_tenants) mover_.start_random_move();
     }
+    mover_.end_moves();
     injector_.heal_faults();
   }
 
@@ -196,6 +200,9 @@ class FaultScenario {
       counts["replica pages revoked"] += counters.revoked_replica_pages;
       counts["replica pages promoted"] += counters.promoted_pages;
       counts["reconciliations"] += counters.reconciliations;
+      if (!options_.moves_tenants) continue;
+      counts["pages transferred to a new home"] += counters.moved_pages;
+      counts["pages adopted"] += process->get_adopted_page_count();
     }
   }
 
@@ -228,6 +235,7 @@ class FaultScenario {
   bool is_trading_ = true;
   Fleet fleet_;
   FaultInjector injector_;
+  TenantMover mover_;
   PromiseChecker checker_;
   std::optional<SyntheticWorkload> workload_;
   uint64_t step_count_ = 0;

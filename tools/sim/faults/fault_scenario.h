@@ -16,7 +16,8 @@ struct ScenarioOptions {
   uint64_t seed = 0;
   PolicyKind policy = PolicyKind::kProduction;
   Duration fault_duration = std::chrono::seconds(30);
-  double upgrade_rate = 0;  // The share of the steps after which a restored tracker takes over.
+  double upgrade_rate = 0;     // The share of the steps after which a restored tracker takes over.
+  bool moves_tenants = false;  // Besides the faults. The same seed then gives another scenario.
   // Gets a line for each fault and each trade, if set.
   std::function<void(const std::string&)> trace;
 };

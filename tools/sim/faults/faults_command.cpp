@@ -20,6 +20,7 @@ struct FaultsOptions {
   std::vector<std::string> policies = {"production", "random"};
   uint32_t fault_seconds = 30;
   uint32_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  bool moves_tenants = false;
   bool prints_trace = false;
   bool prints_json = false;
 };
@@ -53,7 +54,8 @@ Summary run_seeds(const FaultsOptions& options) {
     const std::string& policy = options.policies[run % options.policies.size()];
     ScenarioOptions scenario{.seed = options.first_seed + (run / options.policies.size()),
                              .policy = policy == "random" ? PolicyKind::kRandom : PolicyKind::kProduction,
-                             .fault_duration = std::chrono::seconds(options.fault_seconds)};
+                             .fault_duration = std::chrono::seconds(options.fault_seconds),
+                             .moves_tenants = options.moves_tenants};
     if (options.prints_trace) {
       scenario.trace = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
     }
@@ -61,8 +63,9 @@ Summary run_seeds(const FaultsOptions& options) {
     const std::scoped_lock lock(mutex);
     summary.add_result(result);
     if (result.violation) {
-      summary.violations.insert(
-          fmt::format("--first-seed {} --seeds 1 --policy {}: {}", scenario.seed, policy, *result.violation));
+      summary.violations.insert(fmt::format("--first-seed {} --seeds 1 --policy {}{}: {}", scenario.seed,
+                                            policy, options.moves_tenants ? " --moves" : "",
+                                            *result.violation));
     }
     if (summary.run_count % kProgressInterval == 0) {
       fmt::print(stderr, "{} of {} runs, {} violations\n", summary.run_count, run_count,
@@ -110,6 +113,7 @@ void add_faults_command(CLI::App& app) {
   command.add_option("--fault-seconds", options->fault_seconds, "Simulated time before the faults heal")
       ->check(CLI::Range(1, 86400));
   command.add_option("--jobs", options->job_count, "The number of threads")->check(CLI::Range(1, 1024));
+  command.add_flag("--moves", options->moves_tenants, "Also move the leases of tenants between servers");
   command.add_flag("--trace", options->prints_trace, "Print each fault and trade to standard error");
   command.add_flag("--json", options->prints_json, "Print the summary as JSON");
   command.callback([options] {

@@ -70,6 +70,13 @@ void ModelCache::drop_remote_pages(Incarnation lender, std::vector<PageIndex> pa
   }
 }
 
+PagesByLender ModelCache::take_remote_pages() {
+  PagesByLender pages = std::exchange(replicas_, {}).list_all_pages();
+  for (const auto& [lender, remote] : std::exchange(remote_pages_, {}))
+    std::ranges::copy(remote.pages, std::back_inserter(pages[lender]));
+  return pages;
+}
+
 std::vector<PageIndex> ModelCache::vacate_local_pages(uint32_t max_page_count, Random& random) {
   return vacate_pages(local_pages_, pending_release_, max_page_count, random);
 }

@@ -25,6 +25,8 @@ class ModelCache {
   void cancel_remote_release(Incarnation lender, uint32_t page_count);
   void drop_remote_pages(Incarnation lender, std::vector<PageIndex> pages);
   void promote_replica_pages(Incarnation lender, std::span<const LeasedPage> pages);
+  // Removes all remote pages of either kind, and returns them.
+  PagesByLender take_remote_pages();
 
   // These carry out the pending release with random pages, or at most `max_page_count` of it.
   std::vector<PageIndex> vacate_local_pages(uint32_t max_page_count, Random& random);

@@ -31,7 +31,7 @@ void check_ledger(const ServerProcess& process, const LedgerSnapshot& ledger) {
     for (PageIndex page = extent.first_page; page < end_page; ++page) {
       const ServerProcess::PageUse& use = uses.at(page);
       const bool is_consistent =
-          extent.owner_incarnation == ledger.incarnation
+          !extent.is_leased
               ? use.borrower == 0 && (use.tenant == kNoTenant ||
                                       process.get_tenants().at(use.tenant).name == extent.owner_tenant)
               : use.borrower == extent.owner_incarnation && use.generation == extent.generation;
@@ -115,8 +115,7 @@ void check_settings(const ServerProcess& process, const TrackerSettings& setting
 void collect_leases(const ServerProcess& process, LeaseSet& lent, LeaseSet& borrowed, LeaseSet& cached) {
   const LedgerSnapshot ledger = process.get_tracker().get_ledger(process.get_local_time());
   for (const OwnedExtent& extent : ledger.extents) {
-    for (uint32_t offset = 0; extent.owner_incarnation != ledger.incarnation && offset < extent.page_count;
-         ++offset) {
+    for (uint32_t offset = 0; extent.is_leased && offset < extent.page_count; ++offset) {
       lent.emplace(ledger.incarnation, extent.first_page + offset, extent.generation,
                    extent.owner_incarnation, extent.owner_tenant, extent.is_replica);
     }
@@ -202,7 +201,7 @@ void PromiseChecker::check_claims(const Fleet& fleet, size_t lender) const {
     }
   };
   for (const OwnedExtent& extent : ledger.extents) {
-    if (extent.owner_incarnation != ledger.incarnation) {
+    if (extent.is_leased) {
       add_claims(extent.first_page, extent.page_count,
                  {extent.owner_incarnation, extent.generation, &extent.owner_tenant, false});
     }

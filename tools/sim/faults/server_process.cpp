@@ -142,23 +142,33 @@ void ServerProcess::vacate_remote_pages(TenantId tenant, Incarnation lender, uin
   if (pages.empty()) {
     return;
   }
-  schedule_action(draw_cache_delay(), [this, tenant, lender, pages](ServerProcess&) {
-    run_step([tenant, lender, pages](Tracker& tracker, TimePoint now) {
-      tracker.on_remote_pages_released(tenant, lender, pages, now);
-    });
-  });
+  schedule_return(tenant, lender, pages);
   return_unused_replicas(tenant);
   schedule_remote_release(tenant, lender);
 }
 
-void ServerProcess::return_unused_replicas(TenantId tenant) {
-  for (const auto& unused : tenants_.at(tenant).cache.get_replicas().take_unused_pages()) {
-    schedule_action(draw_cache_delay(), [this, tenant, unused](ServerProcess&) {
-      run_step([tenant, unused](Tracker& tracker, TimePoint now) {
-        tracker.on_remote_pages_released(tenant, unused.first, unused.second, now);
-      });
+void ServerProcess::schedule_return(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages) {
+  schedule_action(draw_cache_delay(), [this, tenant, lender, pages = std::move(pages)](ServerProcess&) {
+    run_step([tenant, lender, pages](Tracker& tracker, TimePoint now) {
+      tracker.on_remote_pages_released(tenant, lender, pages, now);
     });
-  }
+  });
+}
+
+void ServerProcess::return_unused_replicas(TenantId tenant) {
+  for (auto& [lender, pages] : tenants_.at(tenant).cache.get_replicas().take_unused_pages())
+    schedule_return(tenant, lender, std::move(pages));
+}
+
+ServerProcess::MoveCommit ServerProcess::commit_move(TenantId tenant) {
+  return {.ticket = tracker_->commit_lease_transfer(tenant, get_local_time()),
+          .pages = get_cache(tenant).take_remote_pages()};
+}
+
+Result<> ServerProcess::accept_move(TenantId tenant, const MoveCommit& commit, Duration timeout) {
+  return tracker_->claim_leases(tenant, commit.ticket, timeout, get_local_time()).map([&] {
+    tenants_.at(tenant).arriving_pages = commit.pages;
+  });
 }
 
 ModelCache* ServerProcess::find_cache(TenantId tenant) {
@@ -288,6 +298,34 @@ void ServerProcess::apply_effect(const effect::DropRemotePages& effect) {
   get_cache(effect.tenant).drop_remote_pages(effect.lender, effect.pages);
 }
 
+void ServerProcess::apply_effect(const effect::AdoptRemotePages& effect) {
+  const ModelCache& cache = get_cache(effect.tenant);
+  require_condition(cache.get_remote_pages().empty() && cache.get_replicas().get_page_count() == 0,
+                    "{}: tenant {} adopts pages while it holds others", get_node().name, effect.tenant);
+  PagesByLender arriving = std::exchange(tenants_.at(effect.tenant).arriving_pages, {});
+  for (const bool is_replica : {false, true}) {
+    for (const auto& [lender, pages] : effect.pages) {
+      std::vector<LeasedPage> known;
+      std::vector<LeasedPage> unknown;
+      for (const TransferredPage& page : pages) {
+        if (page.is_replica != is_replica) continue;
+        const bool is_known = std::ranges::any_of(arriving[lender], [&](const LeasedPage& held) {
+          return held.page == page.page && held.generation == page.old_generation;
+        });
+        (is_known ? known : unknown).push_back({page.page, page.generation});
+      }
+      if (!unknown.empty()) schedule_return(effect.tenant, lender, std::move(unknown));
+      if (known.empty()) continue;
+      adopted_page_count_ += known.size();
+      if (is_replica) {
+        apply_effect(effect::AddReplicaPages{effect.tenant, lender, std::move(known)});
+      } else {
+        apply_effect(effect::AddRemotePages{effect.tenant, lender, std::move(known)});
+      }
+    }
+  }
+}
+
 void ServerProcess::apply_effect(const effect::SetLeaseDeadline& effect) {
   lease_deadlines_[effect.lender] = effect.deadline;
   racks_[effect.lender] = effect.rack;
@@ -308,6 +346,17 @@ void ServerProcess::apply_effect(const effect::ExposePages& effect) {
     PageUse& use = get_unused_page(page);
     require_condition(effect.generation > use.generation, "{}: page {} gets generation {} after {}",
                       get_node().name, page, effect.generation, use.generation);
+    use.borrower = effect.borrower;
+    use.generation = effect.generation;
+  }
+}
+
+void ServerProcess::apply_effect(const effect::TransferPages& effect) {
+  for (const PageIndex page : effect.pages) {
+    PageUse& use = page_uses_.at(page);
+    require_condition(use.borrower != 0 && effect.generation > use.generation,
+                      "{}: page {} of borrower {:x} is transferred with generation {} after {}",
+                      get_node().name, page, use.borrower, effect.generation, use.generation);
     use.borrower = effect.borrower;
     use.generation = effect.generation;
   }

@@ -44,6 +44,12 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
     ModelCache cache;
     bool is_stopping = false;
     bool awaits_lent_pages = false;
+    PagesByLender arriving_pages;  // Of the manifest that it is about to restore.
+  };
+  // What the source of a move sends to its destination.
+  struct MoveCommit {
+    std::string ticket;
+    PagesByLender pages;
   };
   // Who can access a page of the arena.
   struct PageUse {
@@ -74,6 +80,11 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
 
   // Carries out up to `max_page_count` pages of the tenant's pending release at `lender`.
   void vacate_remote_pages(TenantId tenant, Incarnation lender, uint32_t max_page_count);
+  // These two run inside a step. They are Tracker::commit_lease_transfer and Tracker::claim_leases.
+  MoveCommit commit_move(TenantId tenant);
+  Result<> accept_move(TenantId tenant, const MoveCommit& commit, Duration timeout);
+  // The pages that tenants have kept through their moves to this server.
+  uint64_t get_adopted_page_count() const { return adopted_page_count_; }
 
  private:
   // The action does not run if the process has ended.
@@ -83,6 +94,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   Duration draw_cache_delay();
   void schedule_local_release(TenantId tenant);
   void schedule_remote_release(TenantId tenant, Incarnation lender);
+  void schedule_return(TenantId tenant, Incarnation lender, std::vector<LeasedPage> pages);
   void return_unused_replicas(TenantId tenant);
   ModelCache* find_cache(TenantId tenant);
   ModelCache& get_cache(TenantId tenant);
@@ -103,9 +115,11 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   void apply_effect(const effect::PromoteReplicaPages& effect);
   void apply_effect(const effect::LimitReplicaPages& effect);
   void apply_effect(const effect::DropRemotePages& effect);
+  void apply_effect(const effect::AdoptRemotePages& effect);
   void apply_effect(const effect::SetLeaseDeadline& effect);
   void apply_effect(const effect::RemoveLender& effect);
   void apply_effect(const effect::ExposePages& effect);
+  void apply_effect(const effect::TransferPages& effect);
   void apply_effect(const effect::FencePages& effect);
   void apply_effect(const effect::SetAwaitsLentPages& effect) {
     tenants_.at(effect.tenant).awaits_lent_pages = effect.is_enabled;
@@ -132,6 +146,7 @@ class ServerProcess : public std::enable_shared_from_this<ServerProcess> {
   std::set<std::pair<TenantId, Incarnation>> scheduled_releases_;  // Only with a remote_batch_time.
   std::vector<PageUse> page_uses_;
   std::map<Incarnation, std::string> racks_;
+  uint64_t adopted_page_count_ = 0;
 };
 
 }  // namespace memtide::sim
