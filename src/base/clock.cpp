@@ -15,9 +15,9 @@ Duration boot_unix_time = std::chrono::system_clock::now().time_since_epoch() - 
 
 }  // namespace
 
-UnixSeconds get_unix_time() {
-  return static_cast<UnixSeconds>((boot_unix_time + get_time_since_boot()) / std::chrono::seconds(1));
-}
+UnixSeconds get_unix_time() { return to_unix_seconds(get_precise_unix_time()); }
+
+Duration get_precise_unix_time() { return boot_unix_time + get_time_since_boot(); }
 
 Duration get_unix_clock_offset() { return boot_unix_time; }
 

@@ -20,11 +20,16 @@ constexpr bool has_expired(UnixSeconds expiry, UnixSeconds now) { return expiry 
 // The wall clock at the start of the process, plus the time since, which includes any suspension of the
 // machine. Later steps of the wall clock do not affect it. Thread-safe.
 UnixSeconds get_unix_time();
+// The same clock with its full resolution.
+Duration get_precise_unix_time();
 // That clock's time at the machine's boot. An upgraded server sets its predecessor's, before it starts a
 // thread.
 Duration get_unix_clock_offset();
 void set_unix_clock_offset(Duration offset);
 
+inline UnixSeconds to_unix_seconds(Duration time) {
+  return static_cast<UnixSeconds>(time / std::chrono::seconds(1));
+}
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Duration to_duration(const timespec& time) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);

@@ -167,4 +167,29 @@ ChainReference Cache::reference_restored_chain(ChainId id) const {
 
 void Cache::release_restored_chains() { store_->release_restored_chains(); }
 
+void Cache::adopt_remote_pages(std::span<const AdoptedPage> pages) {
+  const auto make_key = [](const RemotePage& page) {
+    return std::tuple(page.lender->get_incarnation(), page.page, page.generation);
+  };
+  absl::flat_hash_map<std::tuple<Incarnation, PageIndex, LeaseGeneration>, const AdoptedPage*> unmatched;
+  for (const AdoptedPage& adopted : pages) unmatched[make_key(adopted.page)] = &adopted;
+  std::map<Incarnation, std::vector<PageIndex>> lost_pages;
+  std::vector<RemotePage> first_pages;
+  for (const RemotePage& page : space_->get_remote_tier().renew_leases(pages)) {
+    const auto adopted = unmatched.extract(make_key(page));
+    if (adopted.empty()) {
+      lost_pages[page.lender->get_incarnation()].push_back(page.page);
+    } else if (!adopted.mapped()->is_replica) {
+      first_pages.push_back(page);
+    }
+  }
+  for (const auto& [lender, indexes] : lost_pages) drop_remote_pages(lender, indexes, Cause::kLenderLost);
+  promote_replica_pages(first_pages);  // A lender can have promoted one since the manifest was saved.
+  std::vector<RemotePage> unused_pages;
+  for (const AdoptedPage& adopted : pages) {
+    if (unmatched.contains(make_key(adopted.page))) unused_pages.push_back(adopted.page);
+  }
+  if (!unused_pages.empty()) store_->get_options().callbacks.return_remote_pages(std::move(unused_pages));
+}
+
 }  // namespace memtide

@@ -124,9 +124,20 @@ class Cache {
   // chains that it held, and then the others become garbage. The first returns null for an unknown id.
   ChainReference reference_restored_chain(ChainId id) const;
   void release_restored_chains();
+  // After the restoration of another server's manifest, and before any batch or maintenance. It takes these
+  // leases, returns those that the manifest lacks, and drops its other remote pages with their items.
+  void adopt_remote_pages(std::span<const AdoptedPage> pages);
+
+  // The time by which the tenant's items expire. A tenant that has moved keeps the clock of the server on
+  // which it started, so a move neither revives an item nor expires one early.
+  Duration get_precise_unix_time() const {
+    return memtide::get_precise_unix_time() + unix_clock_offset_.load();
+  }
+  UnixSeconds get_unix_time() const { return to_unix_seconds(get_precise_unix_time()); }
 
  private:
   friend class CacheAccess;
+  friend class SlotCopier;
   friend class TenantManifest;
 
   const std::shared_ptr<WaiterList> waiters_ = std::make_shared<WaiterList>();
@@ -134,6 +145,7 @@ class Cache {
   // A reply waits for a lender. It looks again each second, since its lease or its connection may have ended.
   std::atomic<bool> has_lender_waiter_{false};
   UnixSeconds lender_check_time_ = 0;
+  std::atomic<Duration> unix_clock_offset_{};  // From this server's clock.
   const std::unique_ptr<ItemStore> store_;
   const std::unique_ptr<SpaceManager> space_;
   const std::unique_ptr<BorrowedMetadata> borrowed_metadata_;

@@ -35,6 +35,14 @@ void StateReader::finish_input() {
   check_input(position_ == bytes_.size(), "a malformed tag");
 }
 
+std::chrono::nanoseconds StateReader::shift_time(std::chrono::nanoseconds time) const {
+  using Time = std::chrono::nanoseconds;
+  Time::rep shifted = 0;
+  if (time == Time::zero() || time == Time::min() || time == Time::max()) return time;
+  check_input(!__builtin_add_overflow(time.count(), time_shift_.count(), &shifted), "a time out of range");
+  return Time(shifted);
+}
+
 void StateReader::throw_error(const char* problem) const {
   throw StateError(fmt::format("the state has {} at byte {} of {}", problem, position_, bytes_.size()));
 }

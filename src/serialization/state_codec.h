@@ -200,7 +200,12 @@ class StateWriter : public state_codec::Visitor {
 // Throws StateError. A std::string_view that it reads points into its input.
 class StateReader : public state_codec::Visitor {
  public:
-  explicit StateReader(std::string_view bytes) : bytes_(bytes) { read_tag(); }
+  // For another machine's state, `time_shift` is this machine's steady clock less the writer's. It is added
+  // to each time point but the zero, the minimum and the maximum, which stand for no time.
+  explicit StateReader(std::string_view bytes, std::chrono::nanoseconds time_shift = {})
+      : bytes_(bytes), time_shift_(time_shift) {
+    read_tag();
+  }
 
   template <typename... Fields>
   void operator()(Fields&&... fields) {
@@ -236,7 +241,7 @@ class StateReader : public state_codec::Visitor {
     } else if constexpr (kIsInstance<T, std::atomic>) {
       value.store(read_value<typename T::value_type>(), std::memory_order_relaxed);
     } else if constexpr (kIsInstance<T, std::chrono::time_point>) {
-      value = T(read_value<typename T::duration>());
+      value = T(shift_time(read_value<typename T::duration>()));
     } else if constexpr (kIsInstance<T, std::chrono::duration>) {
       value = T(read_value<typename T::rep>());
     } else if constexpr (Text<T>) {
@@ -358,6 +363,7 @@ class StateReader : public state_codec::Visitor {
     read_tag();
     return value;
   }
+  std::chrono::nanoseconds shift_time(std::chrono::nanoseconds time) const;
   double read_double();
   std::string_view read_bytes();
   void skip_field();
@@ -367,6 +373,7 @@ class StateReader : public state_codec::Visitor {
   }
 
   const std::string_view bytes_;
+  const std::chrono::nanoseconds time_shift_;
   size_t position_ = 0;
   uint64_t tag_ = kEndTag;  // Of the next field.
 };

@@ -85,7 +85,7 @@ ConnectionCounters RunningTenant::get_connection_counters() const {
 
 // A cache polls for a worker's read section, which takes microseconds unless the worker has been descheduled.
 bool RunningTenant::run_maintenance_step() const {
-  const MaintenanceStatus status = get_cache().run_maintenance(Clock::now(), get_unix_time());
+  const MaintenanceStatus status = get_cache().run_maintenance(Clock::now(), get_cache().get_unix_time());
   thread_local uint32_t poll_count = 0;  // Of consecutive steps.
   poll_count = status == MaintenanceStatus::kPolling ? poll_count + 1 : 0;
   if (poll_count > (get_cache().has_stalled_writer() ? kUrgentYieldCount : 1)) {

@@ -360,6 +360,15 @@ void Index::restore_tables(uint64_t last_cas_token) {
   table_->successor = next_table_.get();
 }
 
+void Index::renumber_blocks(absl::FunctionRef<uint32_t(uint32_t)> get_new_block) {
+  for (Table* table : {table_.get(), next_table_.get()}) {
+    for (size_t index = 0; table != nullptr && index < table->blocks.size(); ++index) {
+      table->blocks[index] = get_new_block(table->blocks[index]);
+      table->block_addresses[index] = reinterpret_cast<Bucket*>(get_block_address(table->blocks[index]));
+    }
+  }
+}
+
 void Index::restore_table(Table& table, uint32_t first_shard, uint32_t end_shard,
                           size_t max_block_count) const {
   require_state(table.first_buckets.size() == geometry_.shard_count + 1 &&

@@ -141,6 +141,8 @@ class Index {
     visit(*table_, next_table_, block_count_, last_cas_token);
     visit.run_if_reading([&] { restore_tables(last_cas_token); });
   }
+  // After a restoration, for blocks that have been copied to others.
+  void renumber_blocks(absl::FunctionRef<uint32_t(uint32_t)> get_new_block);
   // Of both tables.
   std::vector<uint32_t> list_held_blocks() const;
 

@@ -60,6 +60,13 @@ struct CacheOptions {
   std::shared_ptr<ReplicationBudget> replication_budget = std::make_shared<ReplicationBudget>();
 };
 
+// A page whose lease has passed from the tenant's previous server to this one.
+struct AdoptedPage {
+  RemotePage page;
+  LeaseGeneration old_generation = 0;
+  bool is_replica = false;
+};
+
 struct ReplicaReport {
   uint32_t page_count = 0;
   uint32_t orphan_count = 0;  // Of those, the mirrors of lost pages. They hold the only copies.

@@ -481,7 +481,7 @@ void Log::cancel_drain() {
 
 bool Log::try_update_expiry(Segment& segment, uint32_t offset, UnixSeconds expiry) const {
   const std::scoped_lock lock(segment.mutex);
-  if (segment.kind == SegmentKind::kOverflow || segment.is_moving) return false;
+  if (segment.kind == SegmentKind::kOverflow || segment.is_moving || is_append_only_) return false;
   if (!Record::try_update_expiry(get_slot_address(segment.slot) + offset, expiry)) return false;
   segment.schedule_expiry_scan(expiry);
   return true;
@@ -501,6 +501,7 @@ bool Log::move_segment(Segment& segment, uint32_t retained_slot_count) {
   lock.lock();
   if (is_live(segment)) get_slot_number(segment.id) = target + 1;
   defer_reclamation(segment.slot.exchange(target), nullptr);
+  ++segment.slot_change_count;
   set_moving(false);
   return true;
 }
@@ -521,6 +522,36 @@ bool Log::is_draining(const Segment& segment) const {
   return allocator_.get_draining_pages().contains(geometry_.get_page(segment.slot));
 }
 
+void Log::set_append_only(bool is_enabled) {
+  is_append_only_ = is_enabled;
+  const std::scoped_lock lock(mutex_);
+  for (SegmentId id = kFirstSegmentId, end = get_end_id(); is_enabled && id < end; ++id)
+    const std::scoped_lock segment_lock(get_segment(id).mutex);
+}
+
+LocalSlots Log::list_local_slots() const {
+  const std::scoped_lock lock(mutex_);
+  LocalSlots slots;
+  allocator_.visit_slots([&](SlotIndex slot, SlotOwner owner) {
+    if (slot % geometry_.slots_per_page == 0) slots.pages.push_back(geometry_.get_page(slot));
+    if (owner == kIndexSlot || owner == kDirectorySlot) {
+      slots.used_slots.push_back({.slot = slot, .byte_count = geometry_.segment_bytes});
+    } else if (owner >= kFirstSegmentId && get_segment(owner).slot == slot) {  // Not the target of a move.
+      const Segment& segment = get_segment(owner);
+      const UsedSlot::Version version{is_complete(segment) ? segment.sequence.load() : 0,
+                                      segment.slot_change_count};
+      slots.used_slots.push_back({slot, segment.get_used_bytes(), version});
+    }
+  });
+  return slots;
+}
+
+SlotIndex Log::translate_slot(SlotIndex slot) const {
+  const auto target = page_map_.find(geometry_.get_page(slot));
+  if (target == page_map_.end()) return slot;
+  return (target->second * geometry_.slots_per_page) + (slot % geometry_.slots_per_page);
+}
+
 std::vector<std::vector<SegmentId>> Log::list_heads() const {
   std::vector<std::vector<SegmentId>> head_ids;
   for (const HeadSet& set : head_sets_) {
@@ -531,6 +562,14 @@ std::vector<std::vector<SegmentId>> Log::list_heads() const {
 }
 
 void Log::restore_segments(const std::vector<std::vector<SegmentId>>& head_ids) {
+  if (!page_map_.empty()) {
+    allocator_.renumber_pages(page_map_);
+    for (SegmentId id = kFirstSegmentId; id < get_end_id(); ++id) {
+      Segment& segment = get_segment(id);
+      segment.slot = translate_slot(segment.slot);
+      segment.directory.slot = translate_slot(segment.directory.slot);
+    }
+  }
   int64_t unmatched_count = 0;  // Slots with a segment, less the segments with a slot.
   allocator_.visit_slots([&](SlotIndex slot, SlotOwner owner) {
     require_state(geometry_.get_page(slot) < max_page_count_, "slot {} lies outside the arena", slot);

@@ -73,6 +73,26 @@ struct LogStatus {
   bool has_deferred_work = false;
 };
 
+// A local slot whose bytes a manifest needs.
+struct UsedSlot {
+  // Unless `sequence` is 0, the bytes never change, and have not changed while the slot has had this version.
+  struct Version {
+    bool operator==(const Version&) const = default;
+
+    uint64_t sequence = 0;
+    uint32_t slot_change_count = 0;
+  };
+
+  SlotIndex slot = 0;
+  uint32_t byte_count = 0;
+  Version version;
+};
+
+struct LocalSlots {
+  std::vector<PageIndex> pages;  // Ascending, and with the empty ones.
+  std::vector<UsedSlot> used_slots;
+};
+
 class Log {
  public:
   // Clients leave these slots to the cleaner, which needs space for survivors before it can free a segment.
@@ -221,6 +241,17 @@ class Log {
   bool move_directory_slot(SlotIndex slot, uint32_t retained_slot_count);
   bool is_draining(const Segment& segment) const;
 
+  // While enabled, try_update_expiry fails, so no byte of a complete segment changes. It waits for the
+  // updates in progress.
+  void set_append_only(bool is_enabled);
+  // Requires set_append_only(true).
+  LocalSlots list_local_slots() const;
+
+  // Precedes the restoration of another server's manifest.
+  void set_page_map(PageMap page_map) { page_map_ = std::move(page_map); }
+  // The slot at this server for one that such a manifest names. It is unchanged if its page is not in the
+  // map.
+  SlotIndex translate_slot(SlotIndex slot) const;
   // For a manifest, which restores the segments first.
   StableTable<Segment>& get_segment_table() { return segments_; }
   // Every grace period counts as elapsed, and a segment that has not been published as freed. The RemoteTier
@@ -284,6 +315,7 @@ class Log {
   std::atomic<uint32_t> head_limit_{1};
   std::atomic<uint32_t> client_set_count_{1};  // Those in use.
   std::atomic<uint64_t> first_live_sequence_{0};
+  std::atomic<bool> is_append_only_{false};
   std::array<std::atomic<uint32_t>, kDictionaryIdCount> segment_counts_by_dictionary_{};
 
   alignas(kCacheLineBytes) mutable std::mutex mutex_;
@@ -300,6 +332,7 @@ class Log {
   std::vector<Segment*> free_segments_;
   std::deque<Deferred> deferred_;
   Changes changes_;
+  PageMap page_map_;
 };
 
 }  // namespace memtide

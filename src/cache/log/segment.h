@@ -162,6 +162,8 @@ struct alignas(kCacheLineBytes) Segment {
   // readers in progress.
   std::array<RemoteCopy, kMaxRemoteCopyCount> remote_copies;
 
+  uint32_t slot_change_count = 0;  // Cumulative, under the Log's mutex.
+
   // Written by workers.
   std::atomic<uint32_t> write_offset{0};           // With kSealedFlag.
   std::atomic<uint32_t> saved_bytes{0};            // By compression, garbage included.

@@ -83,6 +83,12 @@ class SharedTable {
                   id);
     ++entries_[id].reference_count;
   }
+  // Calls `update` with the pointer of each object. Requires that no other thread uses the table.
+  void update_objects(const auto& update) {
+    for (SharedId id = 0; id < entries_.size(); ++id) {
+      if (entries_[id].object != nullptr) update(entries_[id].object);
+    }
+  }
   void release_unreferenced_objects() {
     for (SharedId id = 0; id < entries_.size(); ++id) {
       if (entries_[id].reference_count > 0) continue;

@@ -86,6 +86,18 @@ void SlotAllocator::finish_restore() {
   }
 }
 
+void SlotAllocator::renumber_pages(const PageMap& page_map) {
+  SlotAllocator renumbered(slots_per_page_);
+  for (auto& [index, page] : pages_) {
+    const auto target = page_map.find(index);
+    require_state(
+        target != page_map.end() && renumbered.pages_.emplace(target->second, std::move(page)).second,
+        "page {} has no page of its own at this server", index);
+  }
+  renumbered.finish_restore();
+  *this = std::move(renumbered);
+}
+
 std::optional<SlotOwner> SlotAllocator::find_owner(SlotIndex slot) const {
   const auto page = pages_.find(slot / slots_per_page_);
   return page == pages_.end() ? std::nullopt : std::optional(page->second.owners[slot % slots_per_page_]);

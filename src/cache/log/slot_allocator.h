@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -24,6 +25,9 @@ inline constexpr SlotOwner kFreeSlot = 0;
 inline constexpr SlotOwner kIndexSlot = 1;
 inline constexpr SlotOwner kPendingSlot = 2;  // Waits for an upload or a grace period.
 inline constexpr SlotOwner kDirectorySlot = 3;
+
+// The pages that hold a tenant's bytes after its move to this server, by the pages that held them before.
+using PageMap = absl::flat_hash_map<PageIndex, PageIndex>;
 
 class SlotAllocator {
  public:
@@ -54,6 +58,8 @@ class SlotAllocator {
   // The pending slots become free.
   void visit_state(auto& visit) { visit(pages_, draining_pages_); }
   void finish_restore();
+  // Also cancels the drains. Throws StateError unless `page_map` gives each page another.
+  void renumber_pages(const PageMap& page_map);
   // Nothing for a slot of another page.
   std::optional<SlotOwner> find_owner(SlotIndex slot) const;
   void visit_slots(absl::FunctionRef<void(SlotIndex, SlotOwner)> visit) const;

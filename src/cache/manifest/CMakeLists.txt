@@ -1,1 +1,1 @@
-memtide_add_library(cache_manifest SOURCES tenant_manifest.cpp DEPENDS memtide_cache memtide_serialization)
+memtide_add_library(cache_manifest SOURCES slot_copier.cpp tenant_manifest.cpp DEPENDS memtide_cache memtide_serialization)

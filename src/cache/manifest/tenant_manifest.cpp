@@ -36,19 +36,17 @@ std::pair<uint32_t, uint32_t> get_range(const Header& header, size_t range_index
           std::min<size_t>((range_index + 1) * header.range_size, element_count)};
 }
 
-Header make_header(const ItemStore& store) {
+Header make_geometry_header(const ItemStore& store) {
   const Geometry& geometry = store.get_geometry();
   return {.page_bytes = geometry.page_bytes,
           .size_pages = store.get_options().size_pages,
           .secret = store.get_options().secret,
           .segment_bytes = geometry.segment_bytes,
           .shard_count = geometry.index.shard_count,
-          .segment_count = store.get_log().get_end_id() - kFirstSegmentId,
-          .chain_count = store.get_chains().get_end_id(),
           .range_size = kRangeSize};
 }
 
-void verify_header(const Header& header, size_t part_count) {
+void verify_geometry(const Header& header) {
   const uint32_t page_bytes = header.page_bytes;
   require_state(std::has_single_bit(page_bytes) && page_bytes >= kMinPageBytes &&
                     page_bytes <= kMaxPageBytes && header.size_pages >= kMinTenantPages &&
@@ -59,6 +57,10 @@ void verify_header(const Header& header, size_t part_count) {
       header.segment_bytes == geometry.segment_bytes && header.shard_count == geometry.index.shard_count,
       "this program cannot use segments of {} bytes and {} index shards", header.segment_bytes,
       header.shard_count);
+}
+
+void verify_header(const Header& header, size_t part_count) {
+  verify_geometry(header);
   require_state(header.range_size > 0 && header.range_size <= kRangeSize &&
                     header.range_size % StableTable<Chain>::kBlockSize == 0 &&
                     part_count == count_parts(header),
@@ -68,10 +70,10 @@ void verify_header(const Header& header, size_t part_count) {
 
 }  // namespace
 
-void TenantManifest::visit_part(auto& visit, size_t index, const Cache& cache, auto& estimator) const {
+void TenantManifest::visit_part(auto& visit, size_t index, auto& cache, auto& estimator) const {
   ItemStore& store = *cache.store_;
   if (index == kMainPart) {
-    visit(Header(header_), store, *cache.space_, *cache.borrowed_metadata_);
+    visit(Header(header_), store, *cache.space_, *cache.borrowed_metadata_, cache.unix_clock_offset_);
   } else if (index == kEstimatorPart) {
     visit(estimator);
   } else if (index < get_first_chain_part(header_)) {
@@ -85,7 +87,9 @@ void TenantManifest::visit_part(auto& visit, size_t index, const Cache& cache, a
 
 std::vector<std::string> TenantManifest::save_tenant(const Cache& cache, const CurveEstimator& estimator) {
   TenantManifest manifest;
-  manifest.header_ = make_header(*cache.store_);
+  manifest.header_ = describe_tenant(cache);
+  manifest.header_.segment_count = cache.store_->get_log().get_end_id() - kFirstSegmentId;
+  manifest.header_.chain_count = cache.store_->get_chains().get_end_id();
   std::vector<std::string> parts(count_parts(manifest.header_));
   run_state_tasks(parts.size(), [&](size_t index) {
     StateWriter writer;
@@ -106,19 +110,31 @@ Result<TenantManifest> TenantManifest::open_manifest(std::span<const std::string
   return catch_state_error(read_header).map([&] { return manifest; });
 }
 
-Result<> TenantManifest::restore_tenant(Cache& cache, CurveEstimator& estimator) const {
+Header TenantManifest::describe_tenant(const Cache& cache) { return make_geometry_header(*cache.store_); }
+
+Result<> TenantManifest::check_geometry(const Header& header) {
+  return catch_state_error([&] { verify_geometry(header); });
+}
+
+Result<> TenantManifest::restore_tenant(Cache& cache, CurveEstimator& estimator,
+                                        const Relocation* relocation) const {
   const auto read_part = [&](size_t index) {
-    StateReader reader(verify_state_trailer(parts_[index]));
+    StateReader reader(verify_state_trailer(parts_[index]),
+                       relocation != nullptr ? relocation->steady_clock_shift : Duration());
     visit_part(reader, index, cache, estimator);
     reader.finish_input();
   };
   return catch_state_error([&] {
     ItemStore& store = *cache.store_;
-    const Header actual = make_header(store);
+    const Header actual = describe_tenant(cache);
     require_state(std::tie(header_.page_bytes, header_.size_pages, header_.secret) ==
                       std::tie(actual.page_bytes, actual.size_pages, actual.secret),
                   "the manifest is for {} pages of {} bytes, and the cache for {} of {}", header_.size_pages,
                   header_.page_bytes, actual.size_pages, actual.page_bytes);
+    if (relocation != nullptr) {
+      require_state(!relocation->page_map.empty(), "the tenant has no page at this server");
+      store.get_log().set_page_map(relocation->page_map);
+    }
     store.get_log().get_segment_table().restore_size(header_.segment_count);
     store.get_chains().get_table().restore_size(header_.chain_count);
     // Only the main part depends on others.
@@ -130,6 +146,7 @@ Result<> TenantManifest::restore_tenant(Cache& cache, CurveEstimator& estimator)
       read_part(kMainPart);
     });
     require_state(store.get_index().get_held_block_count() > 0, "the manifest has no index");
+    if (relocation != nullptr) cache.unix_clock_offset_ = relocation->unix_clock_offset;
   });
 }
 

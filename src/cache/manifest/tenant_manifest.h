@@ -9,6 +9,8 @@
 // At most one process may serve a manifest, and only if no page has changed since it was saved.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <span>
 #include <string>
@@ -38,19 +40,31 @@ class TenantManifest {
     uint32_t range_size = 0;  // The segments or chains of one part.
   };
 
+  // How a manifest applies to another machine, to which the pages have been copied.
+  struct Relocation {
+    absl::flat_hash_map<PageIndex, PageIndex> page_map;  // This server's page for each of the tenant's.
+    Duration steady_clock_shift{};  // This machine's steady clock less that of the manifest.
+    Duration unix_clock_offset{};   // The tenant's Unix time less this server's.
+  };
+
   // Requires that no thread is in a batch or in run_maintenance. Jobs and transfers can be unfinished. The
   // cache can continue afterwards, which outdates the result. The result contains the tenant's keys.
   static std::vector<std::string> save_tenant(const Cache& cache, const CurveEstimator& estimator);
   // Verifies the checksum and the version of the first part, and the header. `parts` outlive the result.
   static Result<TenantManifest> open_manifest(std::span<const std::string_view> parts);
 
+  // These two tell before a move whether its manifest can be restored. The counts of the header are 0.
+  static Header describe_tenant(const Cache& cache);
+  static Result<> check_geometry(const Header& header);
+
   const Header& get_header() const { return header_; }
   // Requires a cache without pages that no other thread has used yet. It neither reads nor writes the arena.
   // After an error, the cache can only be destroyed.
-  Result<> restore_tenant(Cache& cache, CurveEstimator& estimator) const;
+  Result<> restore_tenant(Cache& cache, CurveEstimator& estimator,
+                          const Relocation* relocation = nullptr) const;
 
  private:
-  void visit_part(auto& visit, size_t index, const Cache& cache, auto& estimator) const;
+  void visit_part(auto& visit, size_t index, auto& cache, auto& estimator) const;
 
   Header header_;
   std::span<const std::string_view> parts_;

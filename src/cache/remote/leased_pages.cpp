@@ -343,6 +343,18 @@ bool LeasedPages::is_slot_owner(const Segment& segment, RemoteCopy copy) const {
   return lender != nullptr && lender->slots.find_owner(copy.slot) == segment.id;
 }
 
+void LeasedPages::renew_leases(LeaseRenewal renew, std::vector<RemotePage>& held) {
+  for (auto& [incarnation, lender] : lenders_) {
+    lender.lender = log_.get_lenders().get_object(lender.id);
+    lender.release_count = 0;
+    update_release(lender);
+    for (auto& [index, page] : lender.pages) {
+      page.generation = renew(incarnation, index, page.generation);
+      held.push_back({lender.lender, index, page.generation});
+    }
+  }
+}
+
 void LeasedPages::resume_releases() {
   for (auto& [incarnation, lender] : lenders_) {
     const absl::btree_set<PageIndex> draining_pages = lender.slots.get_draining_pages();

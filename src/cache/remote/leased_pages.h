@@ -40,6 +40,9 @@ class LeasedPages {
   using LenderPredicate = absl::FunctionRef<bool(const Lender&)>;
   using CopyVisitor = absl::FunctionRef<void(Segment&, RemoteCopy)>;
 
+  // Returns the new generation of a lease, or the same one.
+  using LeaseRenewal = absl::FunctionRef<LeaseGeneration(Incarnation, PageIndex, LeaseGeneration)>;
+
   struct SegmentCopy {
     Segment* segment = nullptr;
     RemoteCopy copy;
@@ -92,6 +95,9 @@ class LeasedPages {
   bool is_slot_owner(const Segment& segment, RemoteCopy copy) const;
   // Returns the pages that a release was waiting for, and that no write occupies any more.
   void resume_releases();
+  // After a move. Cancels the releases, takes each Lender from the Log again, and appends all pages to
+  // `held`.
+  void renew_leases(LeaseRenewal renew, std::vector<RemotePage>& held);
 
  private:
   static constexpr uint32_t kImmediateRetryCount = 2;

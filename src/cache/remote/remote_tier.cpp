@@ -710,6 +710,34 @@ std::shared_ptr<Lender> RemoteTier::restore_lender(Incarnation incarnation) cons
   return lender ? lender : std::make_shared<Lender>(incarnation, "");
 }
 
+std::vector<RemotePage> RemoteTier::renew_leases(std::span<const AdoptedPage> pages) {
+  const std::scoped_lock lock(mutex_);
+  absl::flat_hash_map<std::tuple<Incarnation, PageIndex, LeaseGeneration>, LeaseGeneration> generations;
+  std::map<Incarnation, std::shared_ptr<Lender>> lenders;
+  for (const auto& [page, old_generation, is_replica] : pages) {
+    generations[{page.lender->get_incarnation(), page.page, old_generation}] = page.generation;
+    lenders.try_emplace(page.lender->get_incarnation(), page.lender);
+  }
+  const auto renew = [&](Incarnation lender, PageIndex page, LeaseGeneration generation) {
+    const auto found = generations.find({lender, page, generation});
+    return found != generations.end() ? found->second : generation;
+  };
+  log_.get_lenders().update_objects([&](std::shared_ptr<Lender>& lender) {
+    if (const auto found = lenders.find(lender->get_incarnation()); found != lenders.end())
+      lender = found->second;
+  });
+  for (SegmentId id = kFirstSegmentId; id < log_.get_end_id(); ++id) {
+    Segment& segment = log_.get_segment(id);
+    for (RemoteCopy& copy : std::span(segment.remote_copies).first(segment.remote_copy_count))
+      copy.generation =
+          renew(log_.get_lender(copy).get_incarnation(), geometry_.get_page(copy.slot), copy.generation);
+  }
+  std::vector<RemotePage> held;
+  pages_.renew_leases(renew, held);
+  replicas_.renew_leases(renew, held);
+  return held;
+}
+
 void RemoteTier::finish_restore() {
   for (SegmentId id = kFirstSegmentId; id < log_.get_end_id(); ++id) {
     const Segment& segment = log_.get_segment(id);

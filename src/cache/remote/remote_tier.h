@@ -164,6 +164,10 @@ class RemoteTier {
   void release_replica_pages(uint32_t page_count);
   std::vector<RemotePage> list_replica_pages(Incarnation first_lender, uint32_t max_count) const;
 
+  // Gives the held ones of `pages` their new leases, and cancels all releases. Returns all held pages.
+  // Requires a restored tier that no other thread has used.
+  std::vector<RemotePage> renew_leases(std::span<const AdoptedPage> pages);
+
   // These are for the Replicator.
 
   std::map<Incarnation, ReplicaCounts> count_replica_pages() const;

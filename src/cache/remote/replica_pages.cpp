@@ -221,6 +221,20 @@ void ReplicaPages::finish_restore() {
   }
 }
 
+void ReplicaPages::renew_leases(LeasedPages::LeaseRenewal renew, std::vector<RemotePage>& held) {
+  for (auto& [incarnation, lender] : lenders_) {
+    lender.lender = log_.get_lenders().get_object(lender.id);
+    for (auto& [index, page] : lender.pages) {
+      page.generation = renew(incarnation, index, page.generation);
+      held.push_back({lender.lender, index, page.generation});
+      if (!page.first) continue;
+      PageKey first = *page.first;
+      std::get<2>(first) = std::apply(renew, first);
+      set_first_page(lender, index, first);
+    }
+  }
+}
+
 bool ReplicaPages::is_slot_owner(const Segment& segment, RemoteCopy copy) const {
   const Page* page = find_page(copy);
   return page != nullptr && page->owners[copy.slot % geometry_.slots_per_page] == segment.id;

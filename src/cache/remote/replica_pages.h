@@ -69,6 +69,7 @@ class ReplicaPages {
   void visit_state(auto& visit) { visit(lenders_); }
   void finish_restore();
   bool is_slot_owner(const Segment& segment, RemoteCopy copy) const;
+  void renew_leases(LeasedPages::LeaseRenewal renew, std::vector<RemotePage>& held);
 
  private:
   using PageKey = std::tuple<Incarnation, PageIndex, LeaseGeneration>;

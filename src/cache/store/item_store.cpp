@@ -330,6 +330,8 @@ void ItemStore::release_restored_chains() {
 }
 
 void ItemStore::restore_totals(const CacheCounters& counters, uint64_t entry_count) {
+  index_.renumber_blocks([&](SlotIndex block) { return log_.translate_slot(block); });
+  log_.set_page_map({});
   log_.verify_index_blocks(index_.list_held_blocks());
   ThreadState& state = get_maintenance_state();
   for (size_t index = 0; index < counters.values.size(); ++index)

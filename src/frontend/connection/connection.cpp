@@ -127,7 +127,7 @@ void Connection::prefetch_items(TimePoint now) {
   if (!is_writable_ || get_free_bytes() == 0 || !session_.may_prefetch(now)) return;
   const auto may_read = [this] { return is_readable_ && input_.size() < kMaxPrefetchedInputBytes; };
   if (may_read()) append_input(kMaxReadBytes);
-  has_prefetch_step_ = session_.prefetch_items(input_, now, get_unix_time()) ||
+  has_prefetch_step_ = session_.prefetch_items(input_, now, context_->tenant.cache->get_unix_time()) ||
                        (may_read() && !session_.has_unscanned_input());
 }
 
@@ -249,8 +249,8 @@ size_t Connection::process_input(TimePoint now, size_t read_bytes, const Session
           receive_input(choose_read_bytes(read_bytes, limits, count_transferred_bytes() == initial_bytes));
       if (input == nullptr) break;
     }
-    const Session::Progress progress =
-        session_.process_requests(*input, worker_->output, now, get_unix_time(), limits);
+    const Session::Progress progress = session_.process_requests(
+        *input, worker_->output, now, context_->tenant.cache->get_unix_time(), limits);
     state_ = progress.state;
     hidden_bytes += progress.work_bytes;
     if (progress.streamed_value_bytes > 0 || progress.request_count > 0) {

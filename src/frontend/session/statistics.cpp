@@ -154,7 +154,7 @@ class StatisticsCollector {
     getrusage(RUSAGE_SELF, &usage);
     add_statistic("pid", getpid());
     add_statistic("uptime", static_cast<uint64_t>(to_seconds(Clock::now() - tenant_.start_time)));
-    add_statistic("time", get_unix_time());
+    add_statistic("time", tenant_.cache->get_unix_time());
     add_statistic("version", kMemcachedVersion);
     add_statistic("pointer_size", 8 * sizeof(void*));
     add_statistic("rusage_user", fmt::format("{}.{:06}", usage.ru_utime.tv_sec, usage.ru_utime.tv_usec));

@@ -54,7 +54,7 @@ class PlacementHost {
   // The destination's side. It is in the move from admit_tenant until a successful discard_arrival or
   // confirm_arrival, and refuses other moves of the tenant and upgrades meanwhile.
 
-  // Adds the tenant with TenantSettings::is_arriving, and a size of at least `page_count`. Its sockets
+  // Adds or enlarges the tenant, with a size and a floor of at least `page_count`. Its sockets
   // listen, and it has no endpoint. Returns Move::endpoints. After an error nothing has changed.
   virtual Result<std::string> admit_tenant(const Move& move, uint32_t page_count) = 0;
   // Syncs a record of an undecided arrival. A server that starts with it neither serves the tenant nor holds

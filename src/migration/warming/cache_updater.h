@@ -21,7 +21,7 @@ class CacheUpdater : public std::enable_shared_from_this<CacheUpdater> {
     uint32_t worker_index = 0;
     std::function<void(std::function<void()>)> post_task;  // To that worker. Thread-safe.
     std::function<TimePoint()> get_time = Clock::now;
-    std::function<UnixSeconds()> get_unix_time = memtide::get_unix_time;
+    std::function<UnixSeconds()> get_unix_time = [&tenant = cache] { return tenant.get_unix_time(); };
   };
 
   explicit CacheUpdater(Environment environment) : environment_(std::move(environment)) {}
@@ -33,6 +33,8 @@ class CacheUpdater : public std::enable_shared_from_this<CacheUpdater> {
                           std::function<void(std::vector<std::string>)> on_selected);
   // `size_bytes` is the tenant's.
   bool is_cache_full(uint64_t size_bytes, uint32_t page_bytes) const;
+
+  UnixSeconds get_unix_time() const { return environment_.get_unix_time(); }
 
   // After this, no task uses the cache or calls its callback.
   void stop();

@@ -43,7 +43,7 @@ class TenantWarming final : private WarmingHost {
   bool is_cache_full() override { return updater_->is_cache_full(config_.size_bytes, page_bytes_); }
   void save_end(std::function<void(Result<>)> on_saved) override;
   void publish_need(WarmingPort::Need need) override;
-  UnixSeconds get_unix_time() const override { return memtide::get_unix_time(); }
+  UnixSeconds get_unix_time() const override { return updater_->get_unix_time(); }
   // Returns a callback for any thread, which runs `callback` on the warming thread unless this object is
   // gone.
   template <typename... Arguments>
