@@ -117,6 +117,7 @@ def test_run_sends_the_same_requests_to_every_system(bench):
         assert summary["pooled"]["database_reads"] < summary["static"]["database_reads"]
         assert summary["optimum"]["ratio_to_baseline"] < 0.5
     assert fleet["audit"] == "exact"
+    assert len(fleet["footprints"]) == len(static["footprints"]) == len(results["phases"])
     assert set(off["tenants"][0]["memory_bytes"]) == {4 << 20}
     assert static["configured_bytes"] >= fleet["configured_bytes"] == 20 << 20
     assert static["peak_resident_bytes"] > static["peak_private_bytes"] > 0

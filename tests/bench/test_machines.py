@@ -1,6 +1,7 @@
 """Runs `memtide-bench machine` for each server of a small fleet, and reports the results."""
 
 import json
+import os
 import random
 import re
 import subprocess
@@ -37,9 +38,9 @@ value_size = "100B"
 STARTUP_SECONDS = 15
 
 
-def start_bench(directory, *arguments):
+def start_bench(directory, *arguments, **popen_options):
     return start_process(BINARY_DIRECTORY / "memtide-bench", *arguments, cwd=directory, text=True,
-                         stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+                         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **popen_options)
 
 
 def finish_bench(process, expected_code=0):
@@ -49,16 +50,18 @@ def finish_bench(process, expected_code=0):
     return output
 
 
-def configure_fleet(directory, mode):
-    """Uses a random loopback address, so that the fixed ports collide with no other test."""
-    host = "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
-    finish_bench(start_bench(directory, "configure", "sale.toml", "--hosts", host, "--mode", mode,
+def configure_fleet(directory, mode, host_count=1):
+    """Returns the hosts. They are random loopback addresses, so that the fixed ports collide with no other test."""
+    hosts = ["127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3)) for _ in range(host_count)]
+    finish_bench(start_bench(directory, "configure", "sale.toml", "--hosts", ",".join(hosts), "--mode", mode,
                              "--first-port", 2000, "--output-directory", mode))
+    return hosts
 
 
-def start_machine(directory, mode, index, start_time):
+def start_machine(directory, mode, index, start_time, *arguments, **popen_options):
     return start_bench(directory, "machine", "sale.toml", "--fleet-directory", mode, "--index", index,
-                       "--start-at", start_time, "--prefill-time", f"{STARTUP_SECONDS - 3}s", "--timeout", "60s")
+                       "--start-at", start_time, "--prefill-time", f"{STARTUP_SECONDS - 3}s", "--timeout", "60s",
+                       *arguments, **popen_options)
 
 
 @pytest.fixture
@@ -102,9 +105,32 @@ def test_report_shows_where_the_time_went(directory):
     paused_system = json.loads((results / "sale-fleet-2.json").read_text())["systems"][0]
     assert len(paused_system["get_latencies"][1]["cache"]["bucket_counts"]) > 800
 
-    (results / "sale-fleet-1.samples").write_text("{}")
+    (results / "sale-fleet-1.samples").write_text("[]")
     assert "sale-fleet-1.samples is not a samples file" in finish_bench(
         start_bench(directory, "report", results / "sale-fleet-1.json"), 2)
+
+
+def test_machine_partitions_and_upgrades(directory):
+    """Scripts record the calls of nft and of `memtide upgrade`, so that the firewall is unchanged."""
+    (directory / "sale.toml").write_text(
+        "racks = 3" + WORKLOAD.replace('"healed"', '"upgrade"').replace('"3s"', '"500ms"'))
+    hosts = configure_fleet(directory, "off", host_count=3)
+    scripts = {"nft": 'echo "nft $3" >> calls; cat "$2" >> calls',
+               "memtide": f'[ "$1" = upgrade ] || exec "{BINARY_DIRECTORY}/memtide" "$@"\n'
+                          """echo "$@" >> calls; echo '{"pause_seconds": 0.25}'"""}
+    for name, script in scripts.items():
+        (directory / name).write_text(f"#!/bin/sh\n{script}\n")
+        (directory / name).chmod(0o755)
+    finish_bench(start_machine(directory, "off", 1, time.time() + STARTUP_SECONDS, "--partition", "--memtide",
+                               directory / "memtide", env={**os.environ, "PATH": f"{directory}:{os.environ['PATH']}"}))
+
+    check, partition, healing = (directory / "calls").read_text().split("nft ")[1:]
+    assert check == "--check" + partition
+    assert f'{{ "{hosts[0]}", "{hosts[2]}" }}' in partition
+    assert healing.endswith(f"delete table ip memtide_bench\nupgrade --json --config off/{hosts[1]}/server-1.toml\n")
+    samples = json.loads((directory / "bench-results/sale-off-1.samples").read_text())
+    assert (samples["was_partitioned"], samples["was_paused"]) == (True, False)
+    assert [(upgrade["pause_seconds"], upgrade["error"]) for upgrade in samples["upgrades"]] == [(0.25, "")]
 
 
 def test_machine_refuses_invalid_arguments(directory):
@@ -122,4 +148,6 @@ def test_machine_refuses_invalid_arguments(directory):
 def test_main_job_is_a_valid_workload(tmp_path):
     (tmp_path / "main_job.toml").write_text(finish_bench(start_bench(tmp_path, "main-job", 8)))
     assert "8 servers, 60 tenants" in finish_bench(start_bench(tmp_path, "check", "main_job.toml"))
+    (tmp_path / "large_job.toml").write_text(finish_bench(start_bench(tmp_path, "main-job", 8, "--large")))
+    assert "8 servers, 80 tenants" in finish_bench(start_bench(tmp_path, "check", "large_job.toml"))
     assert "multiple of 4" in finish_bench(start_bench(tmp_path, "main-job", 6), 2)

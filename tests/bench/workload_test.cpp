@@ -136,6 +136,7 @@ TEST(WorkloadTest, ErrorsNameTheLineAndTheCause) {
       {"count = 5", "cuont = 5", R"(test.toml:6: unknown key "cuont")"},
       {"count = 5", "count = 20001", "test.toml:6: count: 20001 is out of range"},
       {"\"0-1\"", "\"0-4\"", R"(test.toml:7: servers: "0-4" is not a server index or a range within "0-3")"},
+      {"servers = 4", "servers = 4\nracks = 5", "test.toml:2: racks exceeds servers"},
       {"servers = 2", "servers = 1", "test.toml:1: server 2 has no tenant"},
       {"\"8MiB\"", "\"65MiB\"", "test.toml:18: floor exceeds size"},
       {"\"946B\"", "\"65MiB\"", "test.toml:9: value_size: 65MiB is out of range"},

@@ -4,6 +4,7 @@
 #include "base/parsed_option.h"
 #include "config/value_parsers.h"
 #include "tools/bench/commands.h"
+#include "tools/bench/fleet/large_job.h"
 #include "tools/bench/fleet/machine_runner.h"
 #include "tools/bench/fleet/main_job.h"
 #include "tools/bench/report/summary.h"
@@ -13,12 +14,14 @@ namespace {
 
 struct Arguments {
   uint32_t machine_count = 0;
+  bool is_large = false;
   std::filesystem::path workload_path;
   MachineOptions machine{.output_directory = kDefaultOutputDirectory};
 };
 
 Result<bool> print_main_job(const Arguments& arguments) {
-  return format_main_job(arguments.machine_count).map([](const std::string& text) {
+  const auto format_job = arguments.is_large ? format_large_job : format_main_job;
+  return format_job(arguments.machine_count).map([](const std::string& text) {
     fmt::print("{}", text);
     return true;
   });
@@ -50,6 +53,9 @@ void add_machine_options(CLI::App& command, Arguments& arguments) {
                     "The prefill starts this long before the first phase [25s]");
   add_parsed_option(command, "--timeout", "DURATION", options.load.timeout,
                     restrict_range(parse_duration, "10ms", "1h"), "Time after which a request fails [2s]");
+  command.add_flag("--partition", options.uses_partition,
+                   "Cut off the lost rack with nftables instead of pausing it; needs root");
+  command.add_flag("--no-audit", options.skips_audit, "End without an audit by server 0");
   command.add_option("--memtide", options.executable, "The memtide program [beside this one]");
   command.add_option("--output-directory", options.output_directory, "For results and logs")
       ->default_str(kDefaultOutputDirectory);
@@ -62,6 +68,8 @@ void add_fleet_commands(CLI::App& app, CommandTable& commands) {
   CLI::App* main_job = app.add_subcommand("main-job", "Print the workload of the main job");
   main_job->add_option("machines", arguments->machine_count, "A multiple of 4; the full size is 400")
       ->required();
+  main_job->add_flag("--large", arguments->is_large,
+                     "With small values, racks, an upgrade and rising load; the full size is 1,000");
   commands[main_job] = [arguments] { return print_main_job(*arguments); };
 
   CLI::App* machine =

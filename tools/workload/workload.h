@@ -129,6 +129,7 @@ struct Workload {
   std::string purpose;       // "tuning", "held-out" or any other label.
   uint64_t fingerprint = 0;  // Equal for workloads that send the same requests to the same tenants.
   uint32_t server_count = 0;
+  uint32_t rack_count = 0;  // The servers take the racks in turn. With 0, each is its own.
   uint32_t page_bytes = kMiB;
   uint32_t worker_threads = 1;
   bool compresses_values = true;
@@ -144,6 +145,9 @@ struct Workload {
 
   double get_duration_seconds() const { return phases.back().end_seconds; }
   uint64_t get_total_bytes() const;
+  uint32_t get_rack_index(uint32_t server_index) const {
+    return rack_count == 0 ? server_index : server_index % rack_count;
+  }
 };
 
 // Command-line overrides.

@@ -37,7 +37,7 @@ class WorkloadReader {
 
   Result<Workload> read_workload() {
     TableReader root(file_, file_.get_root(), "the top level",
-                     {"description", "purpose", "seed", "servers", "page_size", "worker_threads",
+                     {"description", "purpose", "seed", "servers", "racks", "page_size", "worker_threads",
                       "compression", "replicas", "injected_latency", "idle_age", "execution", "measure_from",
                       "database", "link", "pause", "phase", "tenant"});
     root.require_keys({"servers", "phase", "tenant"});
@@ -46,6 +46,8 @@ class WorkloadReader {
     root.read_value("seed", seed_, parse_number<uint64_t>);
     seed_ = options_.seed.value_or(seed_);
     root.read_value("servers", workload_.server_count, make_count_parser("1", "10000"));
+    root.read_value("racks", workload_.rack_count, make_count_parser("2", "10000"));
+    if (workload_.rack_count > workload_.server_count) root.report_error("racks", "racks exceeds servers");
     root.read_value("page_size", workload_.page_bytes, parse_page_size);
     root.read_value("compression", workload_.compresses_values, parse_compression);
     root.read_value("replicas", workload_.uses_replicas, parse_replicas);

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 #include <numeric>
 #include <set>
 
 #include "base/text.h"
 #include "base/units.h"
+#include "tools/bench/fleet/fleet_events.h"
 #include "tools/bench/fleet/machine_group.h"
 
 namespace memtide::bench {
@@ -102,6 +104,12 @@ double get_thousand_gets_per_second(const MachineGroup& group, size_t phase_inde
                 sum_increases(group, phase_index, "elapsed"));
 }
 
+double count_failing_machines(const MachineGroup& group, size_t phase_index) {
+  return static_cast<double>(std::ranges::count_if(group, [&](const MachineResult* machine) {
+    return sum_counters({machine}, phase_index).failed_gets != 0;
+  }));
+}
+
 std::string find_largest_wait(const MachineGroup& group, size_t phase_index) {
   Sample waits = get_increases(group, phase_index, kStatePrefix);
   waits.erase("executing");
@@ -149,6 +157,7 @@ class FleetReport {
   std::string format_report() {
     if (all_.empty()) return "";
     add_reads();
+    add_tenant_groups();
     add_latencies();
     add_request_states();
     add_machine_times("Surging machines", surging_);
@@ -156,7 +165,7 @@ class FleetReport {
     add_slowest_machines();
     add_market();
     add_milestones();
-    return format_verdict() + text_;
+    return format_verdict() + format_upgrade_verdict() + text_;
   }
 
  private:
@@ -241,6 +250,12 @@ class FleetReport {
     reads_ = add_counter_row("Database reads", running_, &Counters::get_database_reads);
     add_counter_row("Of these, on surging machines", surging_, &Counters::get_database_reads);
     add_counter_row("Of these, failed gets", running_, &Counters::failed_gets);
+    const MachineGroup partitioned = select_machines(
+        running_, [](const MachineResult& machine) { return machine.samples.was_partitioned; });
+    if (!partitioned.empty()) {
+      add_counter_row("Database reads in the partitioned rack", partitioned, &Counters::get_database_reads);
+      add_counter_row("Of these, failed gets", partitioned, &Counters::failed_gets);
+    }
     off_reads_ = add_reference_row("Database reads with trading off", kOffSystem);
     if (!surging_off_.empty()) add_counter_row("Of these, failed gets", surging_off_, &Counters::failed_gets);
     optimum_reads_ = add_reference_row("The limit: the optimum, with no fault", kOptimumSystem);
@@ -248,6 +263,22 @@ class FleetReport {
         "Not counted: failed gets of paused servers",
         select_machines(all_, [](const MachineResult& machine) { return machine.samples.was_paused; }),
         &Counters::failed_gets);
+  }
+
+  void add_tenant_groups() {
+    std::map<std::string, std::vector<Counters>> counters_by_kind;
+    for (const MachineResult* machine : running_) {
+      for (const TenantResult& tenant : machine->get_system().tenants) {
+        std::vector<Counters>& phases =
+            counters_by_kind[tenant.group.substr(0, tenant.group.find_last_not_of("0123456789") + 1)];
+        phases.resize(tenant.phases.size());
+        for (size_t index = 0; index < phases.size(); ++index) phases[index] += tenant.phases[index];
+      }
+    }
+    add_header("Database reads by kind of tenant", /*has_total=*/true);
+    for (const auto& entry : counters_by_kind) {
+      add_count_row(entry.first, [&](size_t index) { return entry.second[index].get_database_reads(); });
+    }
   }
 
   void add_latencies() {
@@ -308,6 +339,10 @@ class FleetReport {
     add_figures("Borrowers' reads / writes, MB/s", group,
                 {make_rate("page_server_read_bytes_total", 1e-6),
                  make_rate("page_server_written_bytes_total", 1e-6)});
+    add_figures("Control / gossip traffic sent, kB/s", group,
+                {make_rate("control_sent_bytes_total", 1e-3), make_rate("gossip_sent_bytes_total", 1e-3)});
+    add_figures("Thousand gets/s", group, {get_thousand_gets_per_second});
+    add_figures("Machines with failed gets", group, {count_failing_machines});
   }
 
   void add_slowest_machines() {
@@ -369,6 +404,39 @@ class FleetReport {
     add_milestone("Peak RSS of the server, MiB", all_, [](const MachineResult& machine) {
       return static_cast<double>(machine.samples.peak_resident_bytes) / kMiB;
     });
+  }
+
+  // Without the upgrade, its phase is taken to have the mean miss ratio of the two adjacent phases.
+  std::string format_upgrade_verdict() const {
+    const auto phase = std::ranges::find(run_.phases, kUpgradePhase, &Phase::name);
+    if (phase == run_.phases.end()) return "";
+    std::vector<double> command_seconds;
+    std::vector<double> pause_milliseconds;
+    for (const MachineResult* machine : all_) {
+      for (const UpgradeResult& upgrade : machine->samples.upgrades) {
+        command_seconds.push_back(upgrade.command_seconds);
+        if (upgrade.error.empty()) pause_milliseconds.push_back(1000 * upgrade.pause_seconds);
+      }
+    }
+    std::string text = fmt::format(
+        "{} of {} upgrades succeeded. Half / 90% / all paused for at most {} ms, and took {} s: {:.0f} s in "
+        "sum.\n",
+        pause_milliseconds.size(), command_seconds.size(), format_spread(pause_milliseconds),
+        format_spread(command_seconds), std::reduce(command_seconds.begin(), command_seconds.end()));
+    const auto index = static_cast<size_t>(phase - run_.phases.begin());
+    if (index == 0 || index + 1 == run_.phases.size()) return text;
+    const auto get_read_ratio = [&](size_t phase_index) {
+      const Counters counters = sum_counters(running_, phase_index);
+      return divide(static_cast<double>(counters.get_database_reads()), static_cast<double>(counters.gets));
+    };
+    const auto gets = static_cast<double>(sum_counters(running_, index).gets);
+    const double expected_reads = gets * (get_read_ratio(index - 1) + get_read_ratio(index + 1)) / 2;
+    const double added_reads = (gets * get_read_ratio(index)) - expected_reads;
+    return text + fmt::format(
+                      "Against the adjacent phases, they changed the reads of their phase by {:+.2f}%, and "
+                      "all reads by {:+.2f}%.\n",
+                      100 * divide(added_reads, expected_reads),
+                      100 * divide(added_reads, static_cast<double>(reads_) - added_reads));
   }
 
   std::string format_verdict() const {

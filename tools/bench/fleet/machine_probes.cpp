@@ -54,6 +54,12 @@ std::string get_sample_name(absl::string_view series) {
   return name;
 }
 
+bool is_counter(std::string_view name) {
+  const std::string_view metric = name.substr(0, name.find('.'));
+  return metric == "running" || metric == "runnable" || metric.ends_with("_total") ||
+         metric.ends_with("_sum") || metric.ends_with("_count");
+}
+
 }  // namespace
 
 Sample sample_cpu_times(pid_t server_pid) {
@@ -82,6 +88,14 @@ Sample parse_metrics(std::string_view text) {
 
 Sample fetch_metrics(const HostPort& admin_address) {
   return parse_metrics(fetch_one({admin_address, {.target = "/metrics"}}).value_or(""));
+}
+
+Sample find_restarted_counters(Sample before, const Sample& after) {
+  std::erase_if(before, [&](const auto& entry) {
+    const auto later = after.find(entry.first);
+    return !is_counter(entry.first) || (later != after.end() && later->second >= entry.second);
+  });
+  return before;
 }
 
 }  // namespace memtide::bench

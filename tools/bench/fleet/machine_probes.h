@@ -26,4 +26,7 @@ Sample parse_metrics(std::string_view text);
 // Returns an empty sample if the server does not answer.
 Sample fetch_metrics(const HostPort& admin_address);
 
+// Returns the counters of `before` that an upgrade has restarted from 0, given a sample from just `after` it.
+Sample find_restarted_counters(Sample before, const Sample& after);
+
 }  // namespace memtide::bench

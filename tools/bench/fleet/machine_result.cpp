@@ -8,8 +8,10 @@ namespace memtide::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, bucket_counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoundTrips, sent_count, latencies)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineSamples, server_index, was_paused, peak_resident_bytes,
-                                   start_unix_seconds, join_unix_seconds, boundaries, round_trips)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UpgradeResult, command_seconds, pause_seconds, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineSamples, server_index, was_paused, was_partitioned,
+                                                peak_resident_bytes, start_unix_seconds, join_unix_seconds,
+                                                boundaries, round_trips, upgrades)
 
 namespace {
 

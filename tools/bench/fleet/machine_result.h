@@ -20,14 +20,23 @@ struct RoundTrips {
   LatencyHistogram latencies;  // Of the probes that were answered.
 };
 
+// One run of `memtide upgrade`.
+struct UpgradeResult {
+  double command_seconds = 0;
+  double pause_seconds = 0;  // 0 after an error.
+  std::string error;
+};
+
 struct MachineSamples {
   uint32_t server_index = 0;
   bool was_paused = false;
+  bool was_partitioned = false;      // It was in the lost rack, and kept running.
   uint64_t peak_resident_bytes = 0;  // Of the server.
   double start_unix_seconds = 0;     // Of the server.
   double join_unix_seconds = -1;     // When it knew all servers. Negative if that was not before the prefill.
   std::vector<Sample> boundaries;    // At the start of each phase, and at the end of the last.
   std::vector<RoundTrips> round_trips;  // For each phase.
+  std::vector<UpgradeResult> upgrades;
 };
 
 struct MachineResult {

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <condition_variable>
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "base/system/file.h"
 #include "http/client.h"
+#include "tools/bench/fleet/fleet_events.h"
 #include "tools/bench/fleet/machine_probes.h"
-#include "tools/bench/fleet/main_job.h"
 #include "tools/bench/fleet/round_trip_probe.h"
 #include "tools/bench/systems/comparison.h"
 #include "tools/bench/systems/probes.h"
@@ -22,6 +23,7 @@ constexpr auto kAuditTimeout = std::chrono::seconds(150);
 // Server 0 counts as stopped after this many failed polls in a row.
 constexpr int kMaxFailedPolls = 3;
 constexpr uint32_t kMaxProbedPeers = 8;
+constexpr auto kCommandTimeout = std::chrono::seconds(120);
 
 double get_unix_seconds() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
 
@@ -40,24 +42,26 @@ class MachineRunner {
         options_(options),
         deployment_(std::move(deployment)),
         admin_address_(deployment_.admin_addresses[options.server_index]),
+        config_path_(options.fleet_directory / admin_address_.host /
+                     fmt::format("server-{}.toml", options.server_index)),
         start_(Clock::now() + to_duration(options.start_unix_seconds - get_unix_seconds())) {
     samples_.server_index = options.server_index;
   }
 
   Result<MachineResult> run_workload(const LoadOptions& load) {
-    const auto config_path =
-        options_.fleet_directory / admin_address_.host / fmt::format("server-{}.toml", options_.server_index);
-    const Result<Config> config = load_config(config_path);
+    const Result<Config> config = load_config(config_path_);
     if (!config) return tl::unexpected(config.error());
     is_trading_ = config->trading.mode == TradingMode::kFleet;
     const std::string system_name(to_string(config->trading.mode));
-    const std::string base_path = options_.output_directory /
-                                  fmt::format("{}-{}-{}", workload_.name, system_name, options_.server_index);
+    base_path_ = options_.output_directory /
+                 fmt::format("{}-{}-{}", workload_.name, system_name, options_.server_index);
+    if (auto checked = prepare_partition(config->node.peer_listen.port); !checked)
+      return tl::unexpected(checked.error());
     // The probes use the UDP port with the number of the admin port, which is free.
     const auto probe =
         RoundTripProbe::start(config->node.admin_listen, list_probed_peers(), workload_.phases, start_);
     if (!probe) return tl::unexpected(probe.error());
-    if (auto started = start_server(config_path, base_path + ".log"); !started) {
+    if (auto started = start_server(base_path_ + ".log"); !started) {
       return tl::unexpected(started.error());
     }
 
@@ -68,8 +72,10 @@ class MachineRunner {
     if (!system) return tl::unexpected(system.error());
     sampler.join();
     samples_.peak_resident_bytes = measure_peak_resident_bytes(server_.get_pid());
-    if (is_trading_ && options_.server_index == 0) {
-      system->audit = audit_fleet(options_.executable, admin_address_, base_path + "-audit.log");
+    if (options_.skips_audit) {
+      std::this_thread::sleep_for(options_.load.timeout);  // Borrowers may still have requests.
+    } else if (is_trading_ && options_.server_index == 0) {
+      system->audit = audit_fleet(options_.executable, admin_address_, base_path_ + "-audit.log");
     } else if (is_trading_) {
       wait_for_audit();
     }
@@ -77,7 +83,9 @@ class MachineRunner {
 
     MachineResult result{make_run_result(workload_), std::move(samples_)};
     result.run.systems.push_back(std::move(*system));
-    return save_machine_result(result, base_path + ".json").map([&] { return std::move(result); });
+    return save_machine_result(result, base_path_ + ".json")
+        .and_then([&] { return partition_result_; })
+        .map([&] { return std::move(result); });
   }
 
  private:
@@ -96,11 +104,11 @@ class MachineRunner {
   }
 
   // Returns once the server has joined the fleet, or when the prefill is due.
-  Result<> start_server(const std::filesystem::path& config_path, const std::filesystem::path& log_path) {
+  Result<> start_server(const std::filesystem::path& log_path) {
     samples_.start_unix_seconds = get_unix_seconds();
     Result<ChildProcess> server = write_file(log_path, "").and_then([&] {
       return ChildProcess::start(
-          {find_memtide_program(options_.executable), "serve", "--config", config_path}, log_path);
+          {find_memtide_program(options_.executable), "serve", "--config", config_path_}, log_path);
     });
     if (!server) return tl::unexpected(server.error());
     server_ = std::move(*server);
@@ -117,27 +125,88 @@ class MachineRunner {
   }
 
   void sample_phases(const std::stop_token& stop_token) {
-    const bool is_victim = is_in_lost_rack(options_.server_index, workload_.server_count);
+    const auto wait_until = [&](double seconds) {
+      return sleep_until(start_ + to_duration(seconds), stop_token);
+    };
     for (const Phase& phase : workload_.phases) {
-      if (!sample_boundary(phase.start_seconds, stop_token)) return;
-      if (is_victim && phase.name == kRackLossPhase) {
-        server_.send_signal(SIGSTOP);
-        samples_.was_paused = true;
+      if (!wait_until(phase.start_seconds)) return;
+      sample_boundary();
+      if (phase.name == kRackLossPhase) {
+        set_rack_lost(true);
+        wait_until(phase.end_seconds);
+        set_rack_lost(false);
+      } else if (phase.name == kUpgradePhase &&
+                 wait_until(get_upgrade_seconds(workload_, phase, options_.server_index))) {
+        upgrade_server();
       }
     }
-    sample_boundary(workload_.get_duration_seconds(), stop_token);
+    if (wait_until(workload_.get_duration_seconds())) sample_boundary();
   }
 
-  // Also resumes a paused server. Returns false after a stop request.
-  bool sample_boundary(double seconds, const std::stop_token& stop_token) {
-    if (!sleep_until(start_ + to_duration(seconds), stop_token)) return false;
-    server_.send_signal(SIGCONT);
+  Result<> run_nft(std::string_view rules, bool is_dry_run = false) const {
+    std::vector<std::string> arguments = {"nft", "--file", base_path_ + ".nft"};
+    if (is_dry_run) arguments.emplace_back("--check");
+    return write_file(base_path_ + ".nft", rules).and_then([&] {
+      return run_program(arguments, base_path_ + "-nft.log", kCommandTimeout);
+    });
+  }
+
+  // Fails before the run if the rules cannot be applied.
+  Result<> prepare_partition(uint16_t peer_port) {
+    if (!options_.uses_partition) return {};
+    return format_partition_rules(workload_, deployment_, options_.server_index, peer_port)
+        .and_then([&](std::string rules) {
+          partition_rules_ = std::move(rules);
+          return run_nft(partition_rules_, /*is_dry_run=*/true);
+        });
+  }
+
+  void set_rack_lost(bool is_lost) {
+    const bool is_member = is_in_lost_rack(workload_, options_.server_index);
+    if (options_.uses_partition) {
+      samples_.was_partitioned = is_member;
+      if (Result<> applied = run_nft(is_lost ? partition_rules_ : kHealingRules); !applied)
+        partition_result_ = applied;
+    } else if (is_member) {
+      samples_.was_paused = true;
+      server_.send_signal(is_lost ? SIGSTOP : SIGCONT);
+    }
+  }
+
+  void upgrade_server() {
+    const Sample before = sample_server();
+    const std::string log_path = base_path_ + "-upgrade.log";
+    const TimePoint start = Clock::now();
+    const Result<> upgraded = run_program(
+        {find_memtide_program(options_.executable), "upgrade", "--json", "--config", config_path_}, log_path,
+        kCommandTimeout);
+    UpgradeResult& result =
+        samples_.upgrades.emplace_back(UpgradeResult{.command_seconds = to_seconds(Clock::now() - start)});
+    if (!upgraded) {
+      result.error = upgraded.error();
+      return;
+    }
+    const auto output =
+        nlohmann::json::parse(read_file(log_path, kMiB).value_or(""), nullptr, /*allow_exceptions=*/false);
+    if (output.is_object()) result.pause_seconds = output.value("pause_seconds", 0.0);
+    counter_offsets_ = find_restarted_counters(before, sample_server());
+  }
+
+  Sample sample_server() const {
     Sample sample = sample_cpu_times(server_.get_pid());
     sample.merge(fetch_metrics(admin_address_));
+    return sample;
+  }
+
+  void sample_boundary() {
+    Sample sample = sample_server();
+    for (auto& [name, value] : sample) {
+      if (const auto offset = counter_offsets_.find(name); offset != counter_offsets_.end())
+        value += offset->second;
+    }
     // A value that could not be read keeps its last one, so that its increase counts in the next phase.
     if (!samples_.boundaries.empty()) sample.merge(Sample(samples_.boundaries.back()));
     samples_.boundaries.push_back(std::move(sample));
-    return true;
   }
 
   void wait_for_audit() const {
@@ -154,10 +223,15 @@ class MachineRunner {
   const MachineOptions& options_;
   Deployment deployment_;
   HostPort admin_address_;
+  std::filesystem::path config_path_;
+  std::string base_path_;  // Of the output files.
   TimePoint start_;
   bool is_trading_ = false;
   ChildProcess server_;
   MachineSamples samples_;
+  Sample counter_offsets_;  // The last values of the counters that the upgrade restarted.
+  std::string partition_rules_;
+  Result<> partition_result_;
 };
 
 }  // namespace

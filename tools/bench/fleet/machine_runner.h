@@ -1,4 +1,4 @@
-// Runs one machine's part of a workload: its server, the load of that server's tenants, and the faults.
+// Runs one machine's part of a workload: its server, the load of that server's tenants, and fleet_events.h.
 #pragma once
 
 #include <filesystem>
@@ -15,6 +15,8 @@ struct MachineOptions {
   Duration prefill_time = std::chrono::seconds(25);  // The prefill starts this long before the first phase.
   std::filesystem::path executable;                  // Of memtide. Default: the one beside this program.
   std::filesystem::path output_directory;
+  bool uses_partition = false;  // Partitions the lost rack with nftables, instead of pausing its servers.
+  bool skips_audit = false;
   LoadOptions load{.thread_count = 2};  // Its share is ignored.
 };
 

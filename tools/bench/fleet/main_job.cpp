@@ -7,7 +7,6 @@
 namespace memtide::bench {
 namespace {
 
-constexpr uint32_t kRackCount = 20;
 constexpr uint32_t kMaxMachineCount = 2000;
 
 struct Profile {
@@ -95,15 +94,16 @@ writes = 0.01
 
 }  // namespace
 
-bool is_in_lost_rack(uint32_t server_index, uint32_t server_count) {
-  return (server_count - 1 - server_index) * kRackCount < server_count;
-}
-
-Result<std::string> format_main_job(uint32_t machine_count) {
+Result<> check_machine_count(uint32_t machine_count) {
   if (machine_count == 0 || machine_count % 4 != 0 || machine_count > kMaxMachineCount) {
     return make_error("the machine count is {}, but must be a multiple of 4, from 4 to {}", machine_count,
                       kMaxMachineCount);
   }
+  return {};
+}
+
+Result<std::string> format_main_job(uint32_t machine_count) {
+  if (Result<> checked = check_machine_count(machine_count); !checked) return tl::unexpected(checked.error());
   const uint32_t quarter = machine_count / 4;
   std::string text = fmt::format(
       "description = \"{0} of {1} tenants spike on {2} of {3} machines.\"\nservers = {3}\nworker_threads = "

@@ -4,19 +4,15 @@
 
 #include <cstdint>
 #include <string>
-#include <string_view>
 
 #include "base/result.h"
 
 namespace memtide::bench {
 
-// The phase during which the servers of is_in_lost_rack are paused.
-inline constexpr std::string_view kRackLossPhase = "rack_loss";
+// Fails unless `machine_count` is a multiple of 4, from 4 to 2,000.
+Result<> check_machine_count(uint32_t machine_count);
 
-// True for the last twentieth of the servers, rounded up.
-bool is_in_lost_rack(uint32_t server_index, uint32_t server_count);
-
-// Returns the text of the workload file. Fails unless `machine_count` is a multiple of 4, from 4 to 2,000.
+// Returns the text of the workload file. Fails unless `machine_count` passes check_machine_count.
 Result<std::string> format_main_job(uint32_t machine_count);
 
 }  // namespace memtide::bench

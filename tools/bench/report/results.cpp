@@ -19,10 +19,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, gets, misses, coalesced_misses, unf
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TenantResult, index, name, group, role, phases, database_reads,
                                    memory_bytes, remote_bytes, first_added_page_seconds,
                                    first_remote_page_seconds, stored_items, evicted_items)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Footprint, anonymous_bytes, memfd_bytes, descriptor_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SystemResult, name, tenants, get_latencies,
                                                 max_send_delay_seconds, first_error, configured_bytes,
-                                                peak_resident_bytes, peak_private_bytes, cpu_seconds,
-                                                peer_bytes, audit)
+                                                peak_resident_bytes, peak_private_bytes, footprints,
+                                                cpu_seconds, peer_bytes, audit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, workload, purpose, fingerprint, server_count, tenant_count,
                                    interval_seconds, phases, systems)
 
@@ -51,6 +52,7 @@ nlohmann::json format_summary(const Summary& summary) {
 bool has_consistent_sizes(const RunResult& result) {
   const auto is_consistent = [&](const SystemResult& system) {
     return (system.get_latencies.empty() || system.get_latencies.size() == result.phases.size()) &&
+           (system.footprints.empty() || system.footprints.size() == result.phases.size()) &&
            std::ranges::is_sorted(system.tenants, {}, &TenantResult::index) &&
            std::ranges::all_of(system.tenants, [&](const TenantResult& tenant) {
              return tenant.phases.size() == result.phases.size();

@@ -74,6 +74,13 @@ struct PhaseLatencies {
   LatencyHistogram application;  // Includes the database's time after a miss. Empty without a database.
 };
 
+// Summed over the processes of a system, at one instant.
+struct Footprint {
+  uint64_t anonymous_bytes = 0;  // Resident.
+  uint64_t memfd_bytes = 0;      // Allocated, whether or not it is mapped.
+  uint64_t descriptor_count = 0;
+};
+
 struct SystemResult {
   std::string name;
   std::vector<TenantResult> tenants;          // Sorted by index.
@@ -81,9 +88,10 @@ struct SystemResult {
   double max_send_delay_seconds = 0;          // The longest that a batch was sent after its scheduled time.
   std::string first_error;                    // Of a connection.
   // The remaining members are set only for a system that memtide-bench started.
-  uint64_t configured_bytes = 0;     // The sum of the tenants' sizes, or of memcached's -m values.
-  uint64_t peak_resident_bytes = 0;  // Sum of RSS over its processes.
-  uint64_t peak_private_bytes = 0;   // Sum of anonymous RSS, which excludes shared code.
+  uint64_t configured_bytes = 0;      // The sum of the tenants' sizes, or of memcached's -m values.
+  uint64_t peak_resident_bytes = 0;   // Sum of RSS over its processes.
+  uint64_t peak_private_bytes = 0;    // Sum of anonymous RSS, which excludes shared code.
+  std::vector<Footprint> footprints;  // At the end of each phase.
   double cpu_seconds = 0;
   uint64_t peer_bytes = 0;  // That emulated links delivered during the phases.
   std::string audit;  // kExactAudit, the output of a failed `memtide audit`, or empty if there was none.

@@ -71,6 +71,20 @@ std::string format_latency_table(const RunResult& run, std::string_view title,
   return rows.size() > 1 ? "\n" + format_text_table(rows) : "";
 }
 
+std::string format_footprint_table(const RunResult& run) {
+  std::vector<TextRow> rows = {{"anonymous MiB / memfd MiB / descriptors"}};
+  for (const Phase& phase : run.phases) rows.front().push_back(phase.name);
+  for (const SystemResult& system : run.systems) {
+    if (system.footprints.empty()) continue;
+    TextRow& row = rows.emplace_back(1, system.name);
+    for (const Footprint& footprint : system.footprints) {
+      row.push_back(fmt::format("{} / {} / {}", footprint.anonymous_bytes / kMiB,
+                                footprint.memfd_bytes / kMiB, footprint.descriptor_count));
+    }
+  }
+  return rows.size() > 1 ? "\n" + format_text_table(rows) : "";
+}
+
 std::string format_resource_table(const RunResult& run) {
   const auto format_mebibytes = [](uint64_t bytes) {
     return bytes == 0 ? "-" : fmt::format("{} MiB", bytes / kMiB);
@@ -191,7 +205,7 @@ std::string format_comparison(const RunResult& run) {
          format_latency_table(run, "", &PhaseLatencies::cache) +
          (has_surging_tenant ? format_latency_table(run, "donors: ", &PhaseLatencies::donors) : "") +
          format_latency_table(run, "application: ", &PhaseLatencies::application) +
-         format_resource_table(run) + (notes.empty() ? "" : "\n" + notes);
+         format_footprint_table(run) + format_resource_table(run) + (notes.empty() ? "" : "\n" + notes);
 }
 
 std::string format_suite(const std::vector<RunResult>& runs) {

@@ -87,6 +87,9 @@ std::vector<Config> make_server_configs(const Workload& workload, TradingMode mo
                            .admin_listen = any_port,
                            .worker_threads = workload.worker_threads,
                            .page_bytes = workload.page_bytes};
+    if (workload.rack_count != 0)
+      configs[index].node.rack =
+          fmt::format("rack-{}", workload.get_rack_index(static_cast<uint32_t>(index)));
     configs[index].trading = {
         .mode = mode, .injected_latency = workload.injected_latency, .idle_age = workload.idle_age};
   }

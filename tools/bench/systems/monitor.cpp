@@ -51,6 +51,7 @@ void Monitor::run_sampling(const std::stop_token& stop_token) {
     if (!deployment_.admin_addresses.empty()) sample_memory(is_periodic);
     if (is_periodic) {
       sample_usage();
+      sample_footprints(seconds);
       next_interval = get_interval_index(seconds) + 1;
     }
     const Duration poll_time = Clock::now() - poll_start;
@@ -103,6 +104,13 @@ void Monitor::sample_usage() {
                  std::max(peak_usage_.cpu_seconds, usage.cpu_seconds)};
 }
 
+void Monitor::sample_footprints(double seconds) {
+  while (!pids_.empty() && footprints_.size() < workload_.phases.size() &&
+         seconds >= workload_.phases[footprints_.size()].end_seconds) {
+    footprints_.push_back(measure_footprint(pids_));
+  }
+}
+
 void Monitor::sample_stats(double seconds) {
   for (Observation& observation : observations_) {
     const Phase& last_phase = workload_.phases[observation.tenant->last_surge_phase];
@@ -127,7 +135,9 @@ double Monitor::get_surge_seconds(const Observation& observation) const {
 void Monitor::finish_sampling(SystemResult& result) {
   thread_ = std::jthread();
   sample_usage();
+  sample_footprints(std::numeric_limits<double>::max());
   sample_stats(std::numeric_limits<double>::max());
+  result.footprints = std::move(footprints_);
   result.peak_resident_bytes = peak_usage_.resident_bytes;
   result.peak_private_bytes = peak_usage_.private_bytes;
   result.cpu_seconds = peak_usage_.cpu_seconds - initial_cpu_seconds_;

@@ -37,6 +37,8 @@ class Monitor {
   // remote page.
   void sample_memory(bool is_periodic);
   void sample_usage();
+  // Samples once for each phase that has ended at `seconds`.
+  void sample_footprints(double seconds);
   // Reads the counters of the tenants whose surge starts or has ended at `seconds`.
   void sample_stats(double seconds);
   double get_surge_seconds(const Observation& observation) const;
@@ -48,6 +50,7 @@ class Monitor {
   std::vector<Observation> observations_;
   double initial_cpu_seconds_ = 0;
   ProcessUsage peak_usage_;
+  std::vector<Footprint> footprints_;
   std::jthread thread_;
 };
 

@@ -1,12 +1,14 @@
 #include "tools/bench/systems/probes.h"
 
 #include <absl/strings/numbers.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <ctime>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/types.h"
 #include "http/client.h"
@@ -40,6 +42,25 @@ ProcessUsage measure_processes(std::span<const pid_t> pids) {
     }
   }
   return usage;
+}
+
+Footprint measure_footprint(std::span<const pid_t> pids) {
+  Footprint footprint;
+  std::set<ino_t> memfd_inodes;
+  for (const pid_t pid : pids) {
+    footprint.anonymous_bytes += read_memory_sizes(pid)["RssAnon"];
+    std::error_code error;  // The process may have exited, or closed the descriptor.
+    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
+         entry.increment(error)) {
+      ++footprint.descriptor_count;
+      struct stat status{};
+      if (std::filesystem::read_symlink(*entry, error).string().starts_with("/memfd:") &&
+          stat(entry->path().c_str(), &status) == 0 && memfd_inodes.insert(status.st_ino).second) {
+        footprint.memfd_bytes += static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+      }
+    }
+  }
+  return footprint;
 }
 
 uint64_t measure_peak_resident_bytes(pid_t pid) { return read_memory_sizes(pid)["VmHWM"]; }

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "base/system/address.h"
+#include "tools/bench/report/results.h"
 
 namespace memtide::bench {
 
@@ -22,6 +23,9 @@ struct ProcessUsage {
 
 // Returns the sum over `pids`. A process that has exited counts as zero.
 ProcessUsage measure_processes(std::span<const pid_t> pids);
+
+// Returns the sum over `pids`. It reads every descriptor, and so takes longer than measure_processes.
+Footprint measure_footprint(std::span<const pid_t> pids);
 
 // The most that has been resident since the process started.
 uint64_t measure_peak_resident_bytes(pid_t pid);
