@@ -167,6 +167,19 @@ ChainReference Cache::reference_restored_chain(ChainId id) const {
 
 void Cache::release_restored_chains() { store_->release_restored_chains(); }
 
+void Cache::finish_arrival(std::span<const PageIndex> local_pages,
+                           std::span<const AdoptedPage> remote_pages) {
+  const std::vector<PageIndex> held_pages = store_->get_log().list_local_slots().pages;
+  std::vector<PageIndex> further_pages;
+  std::ranges::copy_if(local_pages, std::back_inserter(further_pages),
+                       [&](PageIndex page) { return !std::ranges::binary_search(held_pages, page); });
+  set_target_page_count(held_pages.size());
+  add_local_pages(further_pages);
+  expedite_local_release(0);
+  set_awaits_lent_pages(false);
+  adopt_remote_pages(remote_pages);
+}
+
 void Cache::adopt_remote_pages(std::span<const AdoptedPage> pages) {
   const auto make_key = [](const RemotePage& page) {
     return std::tuple(page.lender->get_incarnation(), page.page, page.generation);

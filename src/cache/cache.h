@@ -124,9 +124,11 @@ class Cache {
   // chains that it held, and then the others become garbage. The first returns null for an unknown id.
   ChainReference reference_restored_chain(ChainId id) const;
   void release_restored_chains();
-  // After the restoration of another server's manifest, and before any batch or maintenance. It takes these
-  // leases, returns those that the manifest lacks, and drops its other remote pages with their items.
-  void adopt_remote_pages(std::span<const AdoptedPage> pages);
+  // After the restoration of another server's manifest, and before any batch or maintenance. `local_pages`
+  // include those of the manifest, and no release of the previous server continues. The cache takes the
+  // leases of `remote_pages`, returns those that the manifest lacks, and drops its other remote pages with
+  // their items.
+  void finish_arrival(std::span<const PageIndex> local_pages, std::span<const AdoptedPage> remote_pages);
 
   // The time by which the tenant's items expire. A tenant that has moved keeps the clock of the server on
   // which it started, so a move neither revives an item nor expires one early.
@@ -139,6 +141,8 @@ class Cache {
   friend class CacheAccess;
   friend class SlotCopier;
   friend class TenantManifest;
+
+  void adopt_remote_pages(std::span<const AdoptedPage> pages);
 
   const std::shared_ptr<WaiterList> waiters_ = std::make_shared<WaiterList>();
   CopyLocks copy_locks_;

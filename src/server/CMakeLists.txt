@@ -5,6 +5,9 @@ memtide_add_library(server
     arena_populator.cpp
     control_loop.cpp
     maintenance_pool.cpp
+    move/arriving_cache.cpp
+    move/departing_cache.cpp
+    move/move_service.cpp
     run_server.cpp
     running_tenant.cpp
     saved_state.cpp
@@ -15,5 +18,5 @@ memtide_add_library(server
     upgrade/handover_check.cpp
     upgrade/suspension.cpp
     upgrade/upgrader.cpp
-  DEPENDS memtide_admin memtide_frontend memtide_migration_warming memtide_server_control memtide_transport)
+  DEPENDS memtide_admin memtide_frontend memtide_migration_move memtide_migration_warming memtide_server_control memtide_transport)
 target_compile_definitions(memtide_server PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")

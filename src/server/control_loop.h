@@ -32,9 +32,11 @@ class ControlLoop final : private ControlPlane::Host {
   struct Context {
     Tracker& tracker;
     const TenantSet& tenants;
-    const PeerTransport& transport;
-    const ControlPlane& control_plane;
+    PeerTransport& transport;
+    ControlPlane& control_plane;
     TimePoint now;
+    Frontend& frontend;
+    MaintenancePool& maintenance;
   };
 
   // Returns once every tenant is served.
@@ -57,6 +59,8 @@ class ControlLoop final : private ControlPlane::Host {
   Result<std::unique_ptr<Suspension>> suspend_server();
   // Requires a Suspension. Fills this object's fields of `envelope`, and returns Handover::parts.
   Result<std::vector<std::string>> save_state(Envelope& envelope);
+  const PageArena& get_arena() const { return arena_; }
+  boost::asio::io_context& get_io_context() { return loop_.get_context(); }
   int get_arena_descriptor() const { return arena_.get_descriptor(); }
 
   const WarmingService& get_warming() const { return *warming_; }
@@ -74,8 +78,10 @@ class ControlLoop final : private ControlPlane::Host {
   // Returns task(context). The effects that it causes have been carried out by then.
   template <typename Task>
   auto run_task(Task task) {
-    std::packaged_task<std::invoke_result_t<Task, const Context&>()> packaged(
-        [&] { return task(Context{tracker_, *tenants_, *transport_, control_plane_, Clock::now()}); });
+    std::packaged_task<std::invoke_result_t<Task, const Context&>()> packaged([&] {
+      return task(
+          Context{tracker_, *tenants_, *transport_, control_plane_, Clock::now(), *frontend_, maintenance_});
+    });
     run_and_wait([&] {
       packaged();
       finish_step();

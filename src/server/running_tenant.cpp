@@ -18,9 +18,9 @@ RunningTenant::RunningTenant(const TenantResources& resources, const effect::Sta
                              CacheCallbacks callbacks)
     : resources_(resources),
       job_(std::make_shared<MaintenancePool::Job>(
-          [this] { return has_started_ && run_maintenance_step(); },
-          [this] { return has_started_ && get_cache().has_stalled_writer(); },
-          [this] { return has_started_ ? get_cache().get_thread_demand() : 1; })) {
+          [this] { return is_maintained() && run_maintenance_step(); },
+          [this] { return is_maintained() && get_cache().has_stalled_writer(); },
+          [this] { return is_maintained() ? get_cache().get_thread_demand() : 1; })) {
   callbacks.request_maintenance = [this] { resources_.maintenance.request_run(job_); };
   managed_ = std::make_unique<ManagedCache>(
       start,

@@ -65,6 +65,7 @@ class RunningTenant {
   const MissCurve* get_curve() const { return managed_->get_curve(); }
 
  private:
+  bool is_maintained() const { return has_started_ && !managed_->is_paused(); }
   // Returns true if more work is ready.
   bool run_maintenance_step() const;
   // `is_resumed` is that of TenantWarming::start_warming.

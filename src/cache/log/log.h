@@ -244,7 +244,7 @@ class Log {
   // While enabled, try_update_expiry fails, so no byte of a complete segment changes. It waits for the
   // updates in progress.
   void set_append_only(bool is_enabled);
-  // Requires set_append_only(true).
+  // The versions are valid only while it is enabled.
   LocalSlots list_local_slots() const;
 
   // Precedes the restoration of another server's manifest.

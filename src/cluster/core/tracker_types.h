@@ -69,6 +69,8 @@ struct TenantSettings {
   double weight = 1.0;
   Duration idle_age = kDefaultIdleAge;
   bool uses_replicas = true;
+  bool is_arriving =
+      false;  // If it starts so, its pages are for the copy of a move. The tracker ignores this.
 };
 
 // Everything that a reload can change.

@@ -36,6 +36,7 @@ class Reception {
       if (progress_) progress_ = execute_request(*frame);
       const MoveFrame reply = progress_ ? MoveFrame{MoveFrameType::kAcceptance, move_.endpoints}
                                         : MoveFrame{MoveFrameType::kRefusal, progress_.error()};
+      if (!is_admitted()) tenant_.reset();  // The source may repeat its offer as soon as it has the refusal.
       if (!channel_.send_frame(reply, get_deadline()) || !is_admitted()) break;
     }
     return std::nullopt;
@@ -45,8 +46,10 @@ class Reception {
   bool is_admitted() const { return stage_ >= Stage::kAdmitted; }
   // Until then the source cannot have recorded a departure.
   bool is_prepared() const { return stage_ >= Stage::kPrepared; }
-  ArrivingTenant* get_restored_tenant() const {
-    return progress_ && stage_ == Stage::kRestored ? tenant_.get() : nullptr;
+  // Null unless it has the snapshot.
+  std::unique_ptr<ArrivingTenant> take_restored_tenant() {
+    if (!progress_ || stage_ != Stage::kRestored) tenant_.reset();
+    return std::move(tenant_);
   }
 
  private:
@@ -111,7 +114,7 @@ void MoveDestination::receive_tenant(MoveChannel& channel, std::string_view offe
   std::optional<MoveVerdict> verdict = reception.receive_frames(offer);
   if (!reception.is_admitted()) return;
   if (!reception.is_prepared()) verdict = {Outcome::kAborted};
-  apply_verdict(reception.get_move(), std::move(verdict), &channel, reception.get_restored_tenant());
+  apply_verdict(reception.get_move(), std::move(verdict), &channel, reception.take_restored_tenant());
 }
 
 void MoveDestination::abandon_arrival(MoveId id) {
@@ -120,7 +123,7 @@ void MoveDestination::abandon_arrival(MoveId id) {
 }
 
 void MoveDestination::apply_verdict(const Move& move, std::optional<MoveVerdict> verdict,
-                                    MoveChannel* channel, ArrivingTenant* restored) {
+                                    MoveChannel* channel, std::unique_ptr<ArrivingTenant> restored) {
   std::unique_ptr<MoveChannel> query_channel;
   if (!verdict) {
     log_event(LogLevel::kWarning, "move_undecided", "tenant={:?} source={:?}", move.tenant, move.source_name);
@@ -141,6 +144,7 @@ void MoveDestination::apply_verdict(const Move& move, std::optional<MoveVerdict>
     host_.open_endpoint(move);
     send_reply(MoveFrameType::kServing);
   }
+  restored.reset();
   if (!retry_until_success(environment_, move, [&] {
         return is_aborted ? host_.discard_arrival(move) : host_.confirm_arrival(move);
       }))

@@ -28,7 +28,7 @@ class MoveDestination {
  private:
   // Without a `verdict` from `channel`, it asks for one. `restored` is null unless it has the snapshot.
   void apply_verdict(const Move& move, std::optional<MoveVerdict> verdict, MoveChannel* channel,
-                     ArrivingTenant* restored);
+                     std::unique_ptr<ArrivingTenant> restored);
   // Returns nothing while the source is unreachable or undecided.
   std::optional<MoveVerdict> query_verdict(const Move& move, std::unique_ptr<MoveChannel>& channel);
 

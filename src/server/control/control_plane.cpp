@@ -257,7 +257,13 @@ void ControlPlane::apply_effect(const effect::StartTenant& effect) {
     Lender* lender = find_lender(incarnation);
     return lender != nullptr ? lender->shared_from_this() : nullptr;
   };
-  tenants_[tenant] = &host_.start_tenant(effect, std::move(callbacks));
+  effect::StartTenant start = effect;
+  if (effect.settings.is_arriving) {
+    const TenantManifest::Header& header = arrivals_.at(effect.settings.name);
+    start.settings.size_pages = header.size_pages;
+    start.restored_secret = header.secret;
+  }
+  tenants_[tenant] = &host_.start_tenant(start, std::move(callbacks));
   log_event(LogLevel::kInfo, "tenant_started", "tenant={:?} size_pages={}", effect.settings.name,
             effect.settings.size_pages);
 }
@@ -271,7 +277,7 @@ void ControlPlane::apply_effect(const effect::StopTenant& effect) {
 }
 
 void ControlPlane::apply_effect(const effect::AddLocalPages& effect) {
-  get_changing_cache(effect.tenant).add_local_pages(effect.pages);
+  tenants_.at(effect.tenant)->add_local_pages(effect.pages);
 }
 
 void ControlPlane::apply_effect(const effect::SetTargetPageCount& effect) {
@@ -326,8 +332,13 @@ void ControlPlane::apply_effect(const effect::DropRemotePages& effect) {
 }
 
 void ControlPlane::apply_effect(const effect::AdoptRemotePages& effect) {
-  adoption_handler_(effect);
-  tenants_.at(effect.tenant)->expedite_report();
+  std::vector<AdoptedPage> adopted;
+  for (const auto& [lender, pages] : effect.pages) {
+    for (const TransferredPage& page : pages)
+      adopted.push_back(
+          {{lenders_.at(lender), page.page, page.generation}, page.old_generation, page.is_replica});
+  }
+  tenants_.at(effect.tenant)->finish_arrival(adopted);
 }
 
 void ControlPlane::apply_effect(const effect::SetLeaseDeadline& effect) {

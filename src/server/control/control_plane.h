@@ -57,10 +57,12 @@ class ControlPlane {
   TimePoint get_wake_time() const;
   void execute_effects();
   void execute_effect(Effect& effect);
-  // `handler` gives the tenant's cache the result of Tracker::claim_leases, before it returns.
-  void set_adoption_handler(std::function<void(const effect::AdoptRemotePages&)> handler) {
-    adoption_handler_ = std::move(handler);
+  // Gives the tenant that starts with this name and is_arriving the geometry of `header`. Returns false if
+  // one is expected already.
+  bool expect_arrival(const std::string& name, const TenantManifest::Header& header) {
+    return arrivals_.emplace(name, header).second;
   }
+  void end_arrival(const std::string& name) { arrivals_.erase(name); }
   // Null if this server has no session with `lender`.
   Lender* find_lender(Incarnation lender) const;
 
@@ -117,7 +119,7 @@ class ControlPlane {
   TimePoint next_maintenance_time_;
   std::map<TenantId, ManagedCache*> tenants_;
   std::unordered_map<Incarnation, std::shared_ptr<Lender>> lenders_;
-  std::function<void(const effect::AdoptRemotePages&)> adoption_handler_;
+  std::map<std::string, TenantManifest::Header> arrivals_;
 };
 
 }  // namespace memtide

@@ -26,15 +26,47 @@ ManagedCache::ManagedCache(const effect::StartTenant& start, CacheOptions option
       estimator_(uint64_t{start.settings.size_pages} * page_bytes_),
       on_maintenance_request_(std::move(options.callbacks.request_maintenance)),
       on_pressure_(std::move(options.callbacks.report_memory_pressure)),
-      transfer_(transfer, [this] { request_maintenance(); }) {
+      transfer_(transfer, [this] { request_maintenance(); }),
+      is_paused_(start.settings.is_arriving) {
+  if (start.settings.is_arriving) arrival_ = Arrival{.pages = start.pages};
+  const std::span<const PageIndex> pages = arrival_ ? std::span<const PageIndex>() : start.pages;
   options.size_pages = start.settings.size_pages;
-  if (start.pages.empty()) options.secret = start.restored_secret;
+  if (pages.empty()) options.secret = start.restored_secret;
   options.callbacks.request_maintenance = [this] {
     request_maintenance();
     if (burst_detector_.record_request()) report_pressure();
   };
   options.callbacks.report_memory_pressure = [this] { report_pressure(); };
-  cache_ = std::make_shared<Cache>(options, start.pages, arena, transfer_, estimator_);
+  cache_ = std::make_shared<Cache>(options, pages, arena, transfer_, estimator_);
+}
+
+void ManagedCache::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (!is_paused) request_maintenance();
+}
+
+void ManagedCache::add_local_pages(std::span<const PageIndex> pages) {
+  if (arrival_) {
+    arrival_->pages.insert(arrival_->pages.end(), pages.begin(), pages.end());
+    return;
+  }
+  expedite_report();
+  cache_->add_local_pages(pages);
+}
+
+Result<std::future<void>> ManagedCache::restore_arrival(const TenantManifest& manifest,
+                                                        const TenantManifest::Relocation& relocation) {
+  return manifest.restore_tenant(*cache_, estimator_, &relocation).map([&] {
+    return arrival_.value().completion.get_future();
+  });
+}
+
+void ManagedCache::finish_arrival(std::span<const AdoptedPage> remote_pages) {
+  Arrival arrival = std::exchange(arrival_, std::nullopt).value();
+  cache_->finish_arrival(arrival.pages, remote_pages);
+  expedite_report();
+  set_paused(false);
+  arrival.completion.set_value();
 }
 
 void ManagedCache::apply_config(const TenantConfig& config) {

@@ -4,7 +4,9 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "cache/manifest/tenant_manifest.h"
@@ -35,10 +37,24 @@ class ManagedCache {
     return manifest.restore_tenant(*cache_, estimator_);
   }
 
+  // While a move holds it, the cache gets no maintenance and makes no report. Any thread can call is_paused.
+  void set_paused(bool is_paused);
+  bool is_paused() const { return is_paused_; }
+  void add_local_pages(std::span<const PageIndex> pages);
+
+  // A tenant that starts with is_arriving is paused, and its pages are not the cache's, until finish_arrival.
+  bool is_arriving() const { return arrival_.has_value(); }
+  // Later pages are appended.
+  const std::vector<PageIndex>& get_arrival_pages() const { return arrival_.value().pages; }
+  // `relocation` maps to some of those. The result is ready after finish_arrival.
+  Result<std::future<void>> restore_arrival(const TenantManifest& manifest,
+                                            const TenantManifest::Relocation& relocation);
+  void finish_arrival(std::span<const AdoptedPage> remote_pages);
+
   void apply_config(const TenantConfig& config);
   void request_maintenance() const { on_maintenance_request_(); }
 
-  TimePoint get_next_report_time() const { return next_report_time_; }
+  TimePoint get_next_report_time() const { return is_paused_ ? TimePoint::max() : next_report_time_; }
   // Makes the next report due as soon as the minimum interval allows.
   void expedite_report();
   TenantReport make_report(Duration idle_age, TimePoint now);
@@ -49,6 +65,11 @@ class ManagedCache {
   const MissCurve* get_curve() const { return curve_.get(); }
 
  private:
+  struct Arrival {
+    std::vector<PageIndex> pages;
+    std::promise<void> completion;
+  };
+
   // Thread-safe.
   void report_pressure();
 
@@ -62,6 +83,8 @@ class ManagedCache {
   BurstDetector burst_detector_;
   ObservedPageTransfer transfer_;
   std::shared_ptr<Cache> cache_;
+  std::optional<Arrival> arrival_;
+  std::atomic<bool> is_paused_;
 
   bool has_logged_metadata_limit_ = false;
   bool has_cold_page_request_ = false;

@@ -1,0 +1,102 @@
+#include "server/move/departing_cache.h"
+
+#include "serialization/checked_state.h"
+#include "serialization/parallel_tasks.h"
+#include "serialization/state_codec.h"
+#include "server/move/tenant_state.h"
+
+namespace memtide {
+namespace {
+
+using Context = ControlLoop::Context;
+
+class DepartingCache final : public DepartingTenant {
+ public:
+  // On the control thread.
+  DepartingCache(ControlLoop& control, const Context& context, ManagedCache& managed, Incarnation destination)
+      : control_(control), managed_(managed), copier_(*managed.get_cache()) {
+    const TenantSnapshot status = get_tenant_status(context.tracker, managed.get_name());
+    id_ = status.id;
+    description_ = {kStateFormatVersion, TenantManifest::describe_tenant(*managed.get_cache()),
+                    context.tracker.get_members().front().node.zone, status.remote_pages};
+    context.tracker.authorize_lease_transfer(id_, destination, context.now);
+  }
+
+  ~DepartingCache() override {
+    if (is_committed_) return;
+    control_.run_task([&](const Context& context) {
+      context.tracker.cancel_lease_transfer(id_, context.now);
+      managed_.set_paused(false);
+    });
+  }
+
+  std::string describe_tenant() override { return encode_state(description_); }
+
+  ClockReading read_clock() override {
+    return {Clock::now().time_since_epoch(), managed_.get_cache()->get_precise_unix_time()};
+  }
+
+  Round start_round() override {
+    const size_t step_count = copier_.start_round();
+    return {step_count, copier_.get_image_page_count()};
+  }
+
+  std::string encode_changes(size_t step) override { return copier_.encode_changes(step); }
+
+  // The control thread changes the tenant's pages, and a worker frees the chains of a connection that closes.
+  // Neither runs meanwhile. Nothing here waits for the network.
+  Result<Snapshot> take_snapshot() override {
+    return control_.run_task([&](const Context& context) {
+      Snapshot snapshot;
+      managed_.set_paused(true);
+      context.maintenance.set_paused(true);  // Waits for the steps in progress.
+      context.maintenance.set_paused(false);
+      const TenantSnapshot status = get_tenant_status(context.tracker, managed_.get_name());
+      const std::unique_ptr<ThreadPause> pause = context.frontend.pause_threads();
+      const auto save_snapshot = [&] {
+        snapshot.changes.resize(copier_.start_round());
+        run_state_tasks(snapshot.changes.size(),
+                        [&](size_t step) { snapshot.changes[step] = copier_.encode_changes(step); });
+        const std::vector<std::string> parts = managed_.save_manifest();
+        snapshot.state = encode_state(TenantSnapshotState{{parts.begin(), parts.end()},
+                                                          copier_.get_page_positions(),
+                                                          status.reserved_pages,
+                                                          status.reservation_remaining});
+        snapshot.page_count = copier_.get_image_page_count();
+        snapshot.item_count = managed_.get_cache()->get_usage(context.now).item_count;
+      };
+      return catch_state_error(save_snapshot).map([&] { return std::move(snapshot); });
+    });
+  }
+
+  std::string commit_departure() override {
+    is_committed_ = true;
+    return control_.run_task(
+        [&](const Context& context) { return context.tracker.commit_lease_transfer(id_, context.now); });
+  }
+
+ private:
+  ControlLoop& control_;
+  ManagedCache& managed_;
+  SlotCopier copier_;
+  TenantId id_ = kNoTenant;
+  TenantDescription description_;
+  bool is_committed_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control, const std::string& name,
+                                                               Incarnation destination) {
+  std::unique_ptr<DepartingTenant> departing;
+  control.run_task([&](const Context& context) {
+    const RunningTenant* tenant = context.tenants.find_tenant(name);
+    if (tenant != nullptr && !tenant->get_managed_cache().is_paused())
+      departing =
+          std::make_unique<DepartingCache>(control, context, tenant->get_managed_cache(), destination);
+  });
+  if (!departing) return make_error("it is not running");
+  return departing;
+}
+
+}  // namespace memtide

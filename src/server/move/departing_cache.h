@@ -1,0 +1,13 @@
+// A running tenant as the source of a move.
+#pragma once
+
+#include "migration/move/move_environment.h"
+#include "server/control_loop.h"
+
+namespace memtide {
+
+// The tenant must keep running while the result exists.
+Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control, const std::string& name,
+                                                               Incarnation destination);
+
+}  // namespace memtide

@@ -1,0 +1,43 @@
+// What a DepartingTenant of this server tells the destination's ArrivingTenant.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cache/manifest/slot_copier.h"
+#include "cache/manifest/tenant_manifest.h"
+#include "cluster/tracker/tracker.h"
+
+namespace memtide {
+
+struct TenantDescription {
+  void visit_state(auto& visit) { visit(format_version, header, zone, remote_page_count); }
+
+  uint32_t format_version = 0;  // kStateFormatVersion at the source.
+  TenantManifest::Header header;
+  std::string zone;
+  uint32_t remote_page_count = 0;
+};
+
+struct TenantSnapshotState {
+  void visit_state(auto& visit) {
+    visit(manifest_parts, page_positions, reserved_pages, reservation_remaining);
+  }
+
+  std::vector<std::string_view> manifest_parts;
+  SlotCopier::PagePositions page_positions;
+  uint32_t reserved_pages = 0;
+  Duration reservation_remaining{};
+};
+
+// Throws if the tracker has no such tenant.
+inline TenantSnapshot get_tenant_status(const Tracker& tracker, const std::string& name) {
+  const std::vector<TenantSnapshot> tenants = tracker.get_status(Clock::now()).tenants;
+  return tenants.at(std::ranges::find_if(
+                        tenants, [&](const TenantSnapshot& tenant) { return tenant.settings.name == name; }) -
+                    tenants.begin());
+}
+
+}  // namespace memtide
