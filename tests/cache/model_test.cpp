@@ -315,12 +315,25 @@ void upgrade_cache(CacheHarness& harness, std::deque<RandomClient>& clients) {
   EXPECT_EQ(harness.get_cache().get_counters().values, counters.values);
 }
 
+// Likewise. The last round of the copy follows a random part of an earlier one.
+void move_cache(CacheHarness& harness, std::deque<RandomClient>& clients, std::mt19937_64& random) {
+  for (RandomClient& client : clients) client.discard_state();
+  const uint64_t item_count = harness.get_usage().item_count;
+  const Result<> moved = harness.finish_move({.steady_clock_shift = std::chrono::hours(random() % 100),
+                                              .lost_lender = random() % 16,
+                                              .promotes_replicas = random() % 8 == 0});
+  ASSERT_TRUE(moved) << moved.error();
+  EXPECT_EQ(harness.get_usage().item_count, item_count);
+}
+
 void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32_t key_count,
-                                 bool has_replicas = false, bool has_upgrades = false) {
+                                 bool has_replicas = false, bool has_upgrades = false,
+                                 bool has_moves = false) {
   CacheHarness harness({.local_pages = kLocalPages,
                         .remote_pages = 48,
                         .seed = seed,
-                        .compresses_values = has_upgrades && seed % 4 == 0});
+                        .compresses_values = (has_upgrades || has_moves) && seed % 4 == 0,
+                        .can_move = has_moves});
   harness.get_network().set_faults(kFaults);
   Model model;
   std::deque<RandomClient> clients;
@@ -340,6 +353,8 @@ void run_interleaved_connections(uint64_t seed, size_t max_padding_bytes, uint32
       model.clear();
     }
     if (has_upgrades && (is_flushing || random() % 150 == 0)) upgrade_cache(harness, clients);
+    if (has_moves && random() % 4 == 0) harness.copy_slots(random() % 4);
+    if (has_moves && (is_flushing || random() % 600 == 0)) move_cache(harness, clients, random);
   }
   EXPECT_GT(model.get_hit_count(), 5000);
   EXPECT_GT(harness.get_counter(Counter::kRemoteHits), 500);
@@ -369,6 +384,12 @@ TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValueAcrossUpgrades) {
   const bool is_even = GetParam() % 2 == 0;
   run_interleaved_connections(GetParam(), is_even ? 6000 : 15'000, is_even ? 4000 : 2000,
                               /*has_replicas=*/GetParam() > 4, /*has_upgrades=*/true);
+}
+
+TEST_P(ModelTest, InterleavedConnectionsSeeOnlyTheLatestValueAcrossMoves) {
+  const bool is_even = GetParam() % 2 == 0;
+  run_interleaved_connections(GetParam(), is_even ? 6000 : 15'000, is_even ? 4000 : 2000,
+                              /*has_replicas=*/GetParam() > 4, /*has_upgrades=*/false, /*has_moves=*/true);
 }
 
 TEST_P(ModelTest, ConcurrentWorkersSeeOnlyTheLatestValue) {

@@ -2,19 +2,21 @@
 
 #include <cstring>
 #include <numeric>
+#include <stdexcept>
 #include <utility>
 
 #include "base/arithmetic.h"
-#include "cache/manifest/tenant_manifest.h"
 
 namespace memtide {
 
 CacheHarness::CacheHarness(const HarnessOptions& options, std::shared_ptr<MetadataBudget> metadata_budget)
-    : arena_(options.page_bytes, options.local_pages + options.spare_pages),
+    : arena_(options.page_bytes, (options.can_move ? 2 : 1) * (options.local_pages + options.spare_pages)),
       network_(options.seed),
       estimator_(std::make_unique<CurveEstimator>(uint64_t{options.page_bytes} * options.local_pages)),
       released_local_pages_(options.spare_pages),
-      leased_pages_(kLenderCount + options.extra_racks.size()) {
+      leased_pages_(kLenderCount + options.extra_racks.size()),
+      image_pages_(options.can_move ? arena_.get_max_page_count() / 2 : 0) {
+  std::iota(image_pages_.rbegin(), image_pages_.rend(), image_pages_.size());
   std::iota(released_local_pages_.begin(), released_local_pages_.end(), options.local_pages);
   cache_options_ = {.size_pages = options.local_pages,
                     .worker_count = options.worker_count,
@@ -111,19 +113,80 @@ std::vector<std::string> CacheHarness::save_manifest() const {
 }
 
 Result<> CacheHarness::restore_manifest(const std::vector<std::string>& parts) {
+  return replace_cache(parts, nullptr).map([&] { cache_->release_restored_chains(); });
+}
+
+Result<> CacheHarness::replace_cache(const std::vector<std::string>& parts,
+                                     const TenantManifest::Relocation* relocation) {
   const std::vector<std::string_view> views(parts.begin(), parts.end());
   return TenantManifest::open_manifest(views).and_then([&](const TenantManifest& manifest) {
     CacheOptions options = cache_options_;
     options.secret = manifest.get_header().secret;
     auto estimator = std::make_unique<CurveEstimator>(uint64_t{arena_.get_page_bytes()} * options.size_pages);
     auto cache = std::make_unique<Cache>(options, std::span<const PageIndex>(), arena_, network_, *estimator);
-    return manifest.restore_tenant(*cache, *estimator).map([&] {
-      cache->release_restored_chains();
+    return manifest.restore_tenant(*cache, *estimator, relocation).map([&] {
+      copier_.reset();
       cache_ = std::move(cache);
       estimator_ = std::move(estimator);
       is_maintenance_requested_ = true;
     });
   });
+}
+
+size_t CacheHarness::copy_slots(size_t slot_count) {
+  if (!copier_) {
+    copier_.emplace(*cache_);
+    copied_slot_count_ = round_slot_count_ = 0;
+  }
+  if (copied_slot_count_ == round_slot_count_) {
+    round_slot_count_ = copier_->start_round();
+    copied_slot_count_ = 0;
+  }
+  size_t byte_count = 0;
+  for (; slot_count > 0 && copied_slot_count_ < round_slot_count_; --slot_count) {
+    const std::string changes = copier_->encode_changes(copied_slot_count_++);
+    if (const Result<> applied = SlotCopier::apply_changes(changes, arena_, image_pages_); !applied)
+      throw std::logic_error(applied.error());
+    byte_count += changes.size();
+  }
+  return byte_count;
+}
+
+Result<> CacheHarness::finish_move(const MoveOptions& options) {
+  copy_slots(SIZE_MAX);
+  copy_slots(SIZE_MAX);
+  TenantManifest::Relocation relocation{.steady_clock_shift = options.steady_clock_shift};
+  for (const auto& [page, position] : copier_->get_page_positions())
+    relocation.page_map[page] = image_pages_.at(position);
+  const uint32_t target_count = cache_->get_target_page_count();
+  return replace_cache(save_manifest(), &relocation).map([&] {
+    steady_clock_shift_ += options.steady_clock_shift;
+    network_.set_time(get_time());
+    released_local_pages_.clear();
+    cache_->finish_arrival(image_pages_, transfer_leases(options));
+    cache_->release_restored_chains();
+    cache_->set_target_page_count(target_count);
+    for (PageIndex& page : image_pages_) {
+      page = (page + image_pages_.size()) % arena_.get_max_page_count();
+      std::memset(arena_.get_page(page), 0xA5, arena_.get_page_bytes());
+    }
+  });
+}
+
+std::vector<AdoptedPage> CacheHarness::transfer_leases(const MoveOptions& options) {
+  std::vector<AdoptedPage> adopted;
+  for (std::shared_ptr<Lender>& lender : lenders_) {
+    const Incarnation incarnation = lender->get_incarnation();
+    lender->set_lease_deadline(TimePoint::min());
+    lender = std::make_shared<Lender>(incarnation, lender->get_address(), lender->get_rack());
+    lender->set_lease_deadline(TimePoint::max());
+    if (incarnation == options.lost_lender) leased_pages_[incarnation - 1].clear();
+    for (auto& [page, generation] : leased_pages_[incarnation - 1]) {
+      const LeaseGeneration old_generation = std::exchange(generation, next_generation_++);
+      adopted.push_back({{lender, page, generation}, old_generation, !options.promotes_replicas});
+    }
+  }
+  return adopted;
 }
 
 void CacheHarness::finish_maintenance() {

@@ -10,6 +10,8 @@
 
 #include "base/result.h"
 #include "cache/cache_access.h"
+#include "cache/manifest/slot_copier.h"
+#include "cache/manifest/tenant_manifest.h"
 #include "market/curve/curve_estimator.h"
 #include "tools/sim/cache/fake_network.h"
 
@@ -24,9 +26,16 @@ struct HarnessOptions {
   uint32_t job_thread_count = 1;  // However small the tenant is.
   uint64_t seed = 1;
   bool compresses_values = false;
+  bool can_move = false;  // The arena has a second half, which stands for another server's.
   SurvivorPolicy survivor_policy = SurvivorPolicy::kAdaptive;
   // Of further lenders, which follow the first kLenderCount and start without pages.
   std::span<const std::string_view> extra_racks;
+};
+
+struct MoveOptions {
+  std::chrono::milliseconds steady_clock_shift{};  // Of the new server.
+  Incarnation lost_lender = 0;                     // It passes no lease on.
+  bool promotes_replicas = false;                  // The lenders have done so since the manifest.
 };
 
 // Thread-safe.
@@ -45,7 +54,9 @@ class CacheHarness {
   uint64_t get_counter(Counter counter) const { return cache_->get_counters()[counter]; }
   CacheUsage get_usage() const { return cache_->get_usage(get_time()); }
 
-  TimePoint get_time() const { return TimePoint(std::chrono::milliseconds(milliseconds_)); }
+  TimePoint get_time() const {
+    return TimePoint(std::chrono::milliseconds(milliseconds_)) + steady_clock_shift_;
+  }
   UnixSeconds get_unix_time() const { return 1'800'000'000 + (milliseconds_ / 1000); }
   void advance_time(std::chrono::milliseconds duration) {
     milliseconds_ += duration.count();
@@ -68,6 +79,12 @@ class CacheHarness {
   // Replaces the cache, unless it fails. Every TestClient has discarded its state.
   Result<> restore_manifest(const std::vector<std::string>& parts);
 
+  // One thread calls these two, which require HarnessOptions::can_move. The first starts a move or a round if
+  // necessary, and copies up to `slot_count` slots of the round. It returns their bytes.
+  size_t copy_slots(size_t slot_count);
+  // As restore_manifest, but into the other half of the arena, and with new leases. It overwrites this half.
+  Result<> finish_move(const MoveOptions& options = {});
+
   // Returns true if more work is ready.
   bool run_maintenance_step();
   // What happens while a connection is parked: a step, or else a transfer, or else a millisecond passes.
@@ -80,6 +97,8 @@ class CacheHarness {
 
  private:
   std::vector<RemotePage> take_unleased_pages(Incarnation lender, uint32_t page_count);
+  Result<> replace_cache(const std::vector<std::string>& parts, const TenantManifest::Relocation* relocation);
+  std::vector<AdoptedPage> transfer_leases(const MoveOptions& options);
 
   PageArena arena_;
   FakeNetwork network_;
@@ -87,6 +106,7 @@ class CacheHarness {
   CacheOptions cache_options_;
   std::vector<std::shared_ptr<Lender>> lenders_;
   std::atomic<int64_t> milliseconds_{0};
+  Duration steady_clock_shift_{};
   std::atomic<bool> is_maintenance_requested_{false};
 
   std::mutex tracker_mutex_;  // Keeps leases and recalls in order.
@@ -95,6 +115,11 @@ class CacheHarness {
   std::vector<std::map<PageIndex, LeaseGeneration>> leased_pages_;
   LeaseGeneration next_generation_ = 1;
   std::unique_ptr<Cache> cache_;
+
+  std::vector<PageIndex> image_pages_;  // The other half of the arena, in descending order.
+  std::optional<SlotCopier> copier_;
+  size_t round_slot_count_ = 0;
+  size_t copied_slot_count_ = 0;
 };
 
 // An OperationResult that owns its value.
