@@ -293,23 +293,44 @@ TEST_F(WriterWaitTest, TheWritersOfAFullTenantDoNotWaitForMaxBandwidth) {
   EXPECT_EQ(count_hits(client, 16'400, 1600, kValueBytes), 1600);
 }
 
-// Known issue: the slots that evictions free accumulate at lender 1, until no upload has a slot. The local
-// pages and those of lender 2 hold about 4,000 items.
-TEST_F(WriterWaitTest, AnEvictingTenantKeepsDemotingWhileOneLendersLinkIsFull) {
-  constexpr uint32_t kRecentCount = 3000;
-  for (const Incarnation lender : {1, 2}) harness_.recall_pages(lender, 170);
-  const auto fill_and_count_hits = [&] {
+// Both tiers hold about 6,000 items, and each call of fill_and_count_hits writes 7,500.
+class EvictingTenantTest : public WriterWaitTest {
+ protected:
+  static constexpr uint32_t kRecentCount = 3000;
+
+  void SetUp() override {
+    for (const Incarnation lender : {1, 2}) harness_.recall_pages(lender, 170);
+    ASSERT_EQ(fill_and_count_hits(), kRecentCount);
+    ASSERT_GT(harness_.get_counter(Counter::kEvictedItems), 0);
+  }
+
+  // Returns the hits among the last kRecentCount items.
+  uint32_t fill_and_count_hits() {
     run_for(seconds(15), [&](int64_t tick) {
       if (tick % 2 == 0) first_.queue_fill();
     });
     TestClient client(harness_);
     return count_hits(client, first_.take_new_index() - kRecentCount, kRecentCount, kValueBytes);
-  };
-  ASSERT_EQ(fill_and_count_hits(), kRecentCount);
-  ASSERT_GT(harness_.get_counter(Counter::kEvictedItems), 0);
+  }
+};
+
+TEST_F(EvictingTenantTest, KeepsDemotingWhileOneLendersLinkIsFull) {
   harness_.get_lender(1).set_full_until(TimePoint::max());
-  const uint32_t hit_count = fill_and_count_hits();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(hit_count, 2900), "hit_count");
+  const uint64_t item_count = harness_.get_usage().item_count;
+  EXPECT_GT(fill_and_count_hits(), 2900);
+  EXPECT_GT(harness_.get_usage().item_count, item_count * 9 / 10) << "that lender's items stay";
+}
+
+TEST_F(EvictingTenantTest, KeepsDemotingWhileItsNewPagesAreBehindAFullLink) {
+  harness_.get_lender(1).set_full_until(TimePoint::max());
+  harness_.lease_pages(1, 100);
+  EXPECT_GT(fill_and_count_hits(), 2800);  // A few local segments are evicted each second.
+}
+
+TEST_F(EvictingTenantTest, KeepsDemotingWhileOneLendersLinkIsSlow) {
+  harness_.get_network().set_lender_link(1, {.bytes_per_second = kLinkBytesPerSecond / 50});
+  harness_.get_lender(1).set_link_limited_until(TimePoint::max());
+  EXPECT_GT(fill_and_count_hits(), 2900);
 }
 
 // Returns a key below `key_count`, of which the lowest are the most frequent.

@@ -84,6 +84,22 @@ LeasedSlotCounts LeasedPages::count_slots(TimePoint now) const {
   return counts;
 }
 
+BackloggedLenders LeasedPages::find_backlogged_lenders(TimePoint now, LenderPredicate has_capacity) const {
+  BackloggedLenders backlogged;
+  bool has_other_lender = false;
+  for (const auto& [incarnation, lender] : lenders_) {
+    if (lender.lender->get_state(now) != LenderState::kAvailable) continue;
+    if ((lender.lender->is_link_full(now) || lender.lender->is_link_limited(now)) &&
+        !has_capacity(*lender.lender)) {
+      backlogged.incarnations.push_back(incarnation);
+      backlogged.free_slot_count += lender.slots.get_free_count();
+    } else {
+      has_other_lender |= lender.pages.size() > lender.release_count;
+    }
+  }
+  return has_other_lender ? backlogged : BackloggedLenders();
+}
+
 std::vector<RemotePage> LeasedPages::list_empty_pages(uint32_t max_count_per_lender) const {
   std::vector<RemotePage> pages;
   for (const auto& [incarnation, lender] : lenders_) {

@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
@@ -27,6 +28,13 @@ struct LeasedSlotCounts {
   bool is_link_full = false;            // Item reads leave nothing of a lender's link.
   bool is_link_limited = false;         // A lender lags, and no other has a free slot.
   bool is_throttled = false;            // See Lender::is_throttled.
+};
+
+// The lenders whose link is full, or lags and has no space in its window. It is empty unless another lender
+// can take uploads.
+struct BackloggedLenders {
+  absl::InlinedVector<Incarnation, 2> incarnations;
+  uint32_t free_slot_count = 0;  // At those.
 };
 
 // True for kFreeSlot, and for a segment that has a remote copy.
@@ -62,6 +70,7 @@ class LeasedPages {
 
   bool has_pages() const;
   LeasedSlotCounts count_slots(TimePoint now) const;
+  BackloggedLenders find_backlogged_lenders(TimePoint now, LenderPredicate has_capacity) const;
   std::vector<RemotePage> list_empty_pages(uint32_t max_count_per_lender) const;
   // Those that hold a segment, the cheapest to lose first.
   std::vector<RemotePage> list_cold_pages(uint32_t max_count_per_lender) const;

@@ -248,6 +248,11 @@ RemoteStatus RemoteTier::get_status(TimePoint now, uint32_t released_slot_count)
   return status;
 }
 
+BackloggedLenders RemoteTier::find_backlogged_lenders(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return pages_.find_backlogged_lenders(now, [&](const Lender& lender) { return has_capacity(lender, now); });
+}
+
 std::unique_ptr<UploadTicket> RemoteTier::try_reserve_upload(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   TransferBuffer buffer = try_reserve_write_buffer(/*is_move=*/false, now);

@@ -188,6 +188,7 @@ class RemoteTier {
 
   // `released_slot_count` local slots are about to be released, and cannot hold directories.
   RemoteStatus get_status(TimePoint now, uint32_t released_slot_count = 0) const;
+  BackloggedLenders find_backlogged_lenders(TimePoint now) const;
 
   // The remaining methods are for jobs. A `try_` method that fails has changed nothing that matters.
 

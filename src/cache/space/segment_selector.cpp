@@ -257,7 +257,10 @@ bool SegmentSelector::frees_leased_slot(const SpaceSnapshot& snapshot, const Seg
   const RemoteStatus& remote = snapshot.remote;
   const bool needs_output_slot =
       remote.releasing_slot_count > 0 && snapshot.output_reserve_count > 0 && remote.free_slot_count == 0;
+  const auto& backlogged = snapshot.backlogged_lenders;
   return is_cleanable(segment) && has_available_lender(segment, snapshot.now) &&
+         (backlogged.empty() ||
+          std::ranges::count(backlogged, log_.get_remote_location(segment).lender->get_incarnation()) == 0) &&
          !(needs_output_slot && remote_tier_.is_draining(segment));
 }
 

@@ -69,6 +69,16 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now,
 
 SpaceSnapshot SpaceManager::take_snapshot() const {
   SpaceSnapshot snapshot = accountant_.take_snapshot(now_, unix_now_);
+  if (snapshot.budget.is_overflowing()) {
+    BackloggedLenders backlogged = remote_tier_.find_backlogged_lenders(now_);
+    // New pages get the time to show that their link suffices.
+    if (!snapshot.are_new_pages(backlogged.free_slot_count) ||
+        (now_ < bypass_.time + kTurnoverDuration && snapshot.remote.page_count <= bypass_.page_count)) {
+      snapshot.remote.free_slot_count =
+          subtract_saturating(snapshot.remote.free_slot_count, backlogged.free_slot_count);
+      snapshot.backlogged_lenders = std::move(backlogged.incarnations);
+    }
+  }
   snapshot.is_evicting = now_ < eviction_time_ + kTurnoverDuration;
   snapshot.is_writer_waiting = wait_queue_.has_blocked_writer(snapshot.log);
   snapshot.pending_block_count = index_maintainer_.count_pending_blocks();
@@ -106,10 +116,8 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
                 lost_segments_.run_step(state), releaser_.run_step(snapshot)});
   if (status == MaintenanceStatus::kWorking) snapshot = take_snapshot();
 
-  // More free slots than its own evictions can have made are new pages.
   const bool is_full =
-      now_ < remote_eviction_time_ + kTurnoverDuration &&
-      remote.free_slot_count <= snapshot.remote_reserve_count + (2 * snapshot.max_staged_count);
+      now_ < remote_eviction_time_ + kTurnoverDuration && !snapshot.are_new_pages(remote.free_slot_count);
   wait_decision_ = wait_queue_.decide_wait(snapshot, is_full);
   status = std::max(status, wait_queue_.wake_writers(snapshot));
   compression_.has_work &=
@@ -402,7 +410,10 @@ bool SpaceManager::try_start_eviction(const SpaceSnapshot& snapshot, JobKind kin
     return true;
   }
   ++eviction_run_count_;
-  if (!snapshot.can_await_uploads()) evicted_local_deadline_ = segment->deadline;
+  if (!snapshot.can_await_uploads()) {
+    evicted_local_deadline_ = segment->deadline;
+    bypass_ = {now_, snapshot.remote.page_count};
+  }
   return try_start_cleaner(kind, segment, plan);
 }
 

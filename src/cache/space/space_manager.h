@@ -133,6 +133,10 @@ class SpaceManager {
   TimePoint eviction_time_ = TimePoint::min();
   TimePoint remote_eviction_time_ = TimePoint::min();
   EvictionEpoch evicted_local_deadline_ = 0;  // Of the last segment that was evicted without the remote tier.
+  struct {
+    TimePoint time = TimePoint::min();
+    uint32_t page_count = 0;  // Leased.
+  } bypass_;                  // At that eviction.
 };
 
 }  // namespace memtide

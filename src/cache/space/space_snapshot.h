@@ -91,6 +91,10 @@ struct SpaceSnapshot {
   int64_t get_remote_surplus() const {
     return int64_t{remote.free_slot_count} - staged_count + std::min<int64_t>(remote.directory_surplus, 0);
   }
+  // True for more free leased slots than the tenant's own evictions can have made.
+  bool are_new_pages(uint32_t free_count) const {
+    return free_count > remote_reserve_count + (2 * max_staged_count);
+  }
   // Compression precedes demotion and eviction while more slots than these are free or clean.
   uint32_t get_min_writer_count() const { return (writer_reserve_count + (optional_count / 2)) / 2; }
   // The staged segments that have or will get a leased slot, and those that are being uploaded.
@@ -105,6 +109,9 @@ struct SpaceSnapshot {
   LogStatus log;
   RemoteStatus remote;
   CleaningBudget budget;
+  // Of an overflowing tenant. Reclamation skips them, and `remote` excludes their free slots.
+  // Otherwise free slots would accumulate at the slowest lender, and every upload would wait for its link.
+  decltype(BackloggedLenders::incarnations) backlogged_lenders;
 
   uint32_t local_count = 0;           // Without the pages that are to be released.
   uint32_t release_count = 0;         // In those pages.
