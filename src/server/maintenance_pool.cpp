@@ -27,8 +27,9 @@ void MaintenancePool::request_run(const std::shared_ptr<Job>& job) {
   if (job->is_requested_.exchange(true)) return;
   {
     const std::scoped_lock lock(mutex_);
-    // A running job is queued again by its thread, which may have done so already.
-    if (job->thread_count_ > 0 || job->is_queued_ || job->is_canceled_) return;
+    // A job with enough threads is queued again by one of them, which may have done so already.
+    if (job->is_queued_ || job->is_canceled_) return;
+    if (job->thread_count_ > 0 && job->thread_count_ >= job->get_thread_demand_()) return;
     queue_job(job);
   }
   job_queued_.notify_one();
@@ -86,11 +87,8 @@ void MaintenancePool::run_jobs() {
     queue_.pop_front();
     job->is_queued_ = false;
     ++running_count_;
-    if (++job->thread_count_ < job->get_thread_demand_()) {
-      queue_job(job);
-      job_queued_.notify_one();
-      if (running_count_ == threads_.size()) try_add_thread();
-    }
+    if (++job->thread_count_ < job->get_thread_demand_() && running_count_ == threads_.size())
+      try_add_thread();
     lock.unlock();
 
     job->is_requested_.exchange(false);  // Acquires what the requester wrote.

@@ -22,8 +22,8 @@ class MaintenancePool {
   class Job {
    public:
     // `run_step` returns true if more work is ready. The thread yields its CPU between steps, unless
-    // `is_urgent` says that requests are waiting for them. Further threads join while `get_thread_demand`
-    // exceeds those that run the job, and leave when it falls.
+    // `is_urgent` says that requests are waiting for them. Each request_run adds a thread while
+    // `get_thread_demand` exceeds those that run the job. They leave when it falls, or they find no work.
     explicit Job(
         std::function<bool()> run_step, std::function<bool()> is_urgent = [] { return false; },
         std::function<uint32_t()> get_thread_demand = [] { return 1; })

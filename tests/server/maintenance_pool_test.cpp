@@ -44,13 +44,17 @@ TEST(MaintenancePoolTest, AJobGetsAsManyThreadsAsItDemands) {
   std::latch have_started(3);
   std::atomic<int> step_count = 0;
   MaintenancePool pool(4);
+  std::shared_ptr<Job> job;
   const auto run_step = [&] {
-    if (++step_count <= 3) have_started.arrive_and_wait();
+    if (++step_count > 3) return false;
+    pool.request_run(job);
+    have_started.arrive_and_wait();
     return false;
   };
-  pool.request_run(
-      std::make_shared<Job>(run_step, [] { return false; }, [&] { return step_count < 3 ? 3 : 1; }));
+  job = std::make_shared<Job>(run_step, [] { return false; }, [&] { return step_count < 3 ? 3 : 1; });
+  pool.request_run(job);
   have_started.wait();
+  pool.cancel_job(*job);
   EXPECT_GE(step_count, 3);
 }
 

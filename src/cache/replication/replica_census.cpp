@@ -41,7 +41,7 @@ SurvivalShares compute_survival_shares(std::span<const SegmentCopies> segments, 
 }
 
 std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count,
-                                             bool is_evicting) {
+                                             bool is_evicting, size_t max_count) {
   if (expiring_count >= segments.size()) return {};
   const auto first_lasting = segments.begin() + static_cast<ptrdiff_t>(is_evicting ? expiring_count : 0);
   std::ranges::nth_element(segments, first_lasting, {}, [](const SegmentCopies& segment) {
@@ -51,10 +51,16 @@ std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments
   std::erase_if(segments,
                 [](const SegmentCopies& segment) { return segment.has_replica || segment.is_leaving; });
   // A clean segment loses nothing yet, and one read in a second says little.
-  std::ranges::sort(segments, std::greater<>(), [](const SegmentCopies& segment) {
+  const auto get_rank = [](const SegmentCopies& segment) {
     return std::tuple(segment.is_remote, static_cast<uint32_t>(segment.read_weight), segment.deadline,
                       segment.handle.sequence);
-  });
+  };
+  if (segments.size() > max_count) {
+    std::ranges::nth_element(segments, segments.begin() + static_cast<ptrdiff_t>(max_count), std::greater<>(),
+                             get_rank);
+    segments.resize(max_count);
+  }
+  std::ranges::sort(segments, std::greater<>(), get_rank);
   return segments;
 }
 

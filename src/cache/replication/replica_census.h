@@ -23,11 +23,11 @@ struct SurvivalShares {
 // remote item is read. `lenders` has the lender of each copy.
 SurvivalShares compute_survival_shares(std::span<const SegmentCopies> segments, const LenderTable& lenders);
 
-// The segments that lack a replica and are worth one, the most valuable first. `expiring_count` segments are
-// about to be freed. If the tenant `is_evicting`, those with the earliest deadlines are left out. Otherwise
-// compaction frees them and their items live on, so they are left out only if they are all.
+// Up to `max_count` segments that lack a replica and are worth one, the most valuable first. `expiring_count`
+// segments are about to be freed. If the tenant `is_evicting`, those with the earliest deadlines are left
+// out. Otherwise compaction frees them and their items live on, so they are left out only if they are all.
 std::vector<SegmentCopies> select_candidates(std::vector<SegmentCopies> segments, size_t expiring_count,
-                                             bool is_evicting);
+                                             bool is_evicting, size_t max_count = SIZE_MAX);
 
 // Assigns unused replica pages to the pages that need a mirror, outside their lender's rack. It subtracts the
 // pairs from both tables, which are by lender. `lenders` has all of those.

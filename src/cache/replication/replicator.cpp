@@ -1,7 +1,5 @@
 #include "cache/replication/replicator.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -13,8 +11,11 @@ namespace {
 // Maintenance runs at least once a second, and that step must begin a census.
 constexpr Duration kCensusInterval = std::chrono::milliseconds(900);
 constexpr uint32_t kSegmentsPerStep = 512;
-// A segment that is freed within this many censuses is not worth its transfers. The mean rate of such frees
-// is over as many, and so is the time for which unneeded pages are kept.
+// A larger tenant's census waits until the time and the slots that have changed amount to its segments.
+constexpr uint64_t kSegmentsPerInterval = 4096;
+constexpr uint64_t kSegmentsPerChange = 16;
+// A segment that is freed within this many seconds is not worth its transfers. The mean rate of such frees
+// is over as many censuses, and so is the time for which unneeded pages are kept.
 constexpr uint32_t kMinLifetimeCensusCount = 4;
 // Load comes in bursts, so replication yields for this long after the last sign of it.
 constexpr Duration kYieldDuration = std::chrono::milliseconds(250);
@@ -47,7 +48,7 @@ MaintenanceStatus Replicator::run_step(TimePoint now, const RemoteStatus& remote
   if (std::exchange(added_page_count_, remote.added_replica_page_count) != remote.added_replica_page_count)
     next_candidate_ = 0;
   // A failure usually means that pages have been revoked, and the notice is on its way.
-  const bool has_failed = remote.replica_failure_count != counted_.replica_failure_count;
+  const bool has_failed = remote.replica_failure_count != failure_count_;
   return can_copy && !has_failed && start_copies(now, load) ? MaintenanceStatus::kWorking
                                                             : MaintenanceStatus::kIdle;
 }
@@ -110,14 +111,44 @@ bool Replicator::has_spare_capacity(TimePoint now, const RemoteStatus& remote, c
          options_.replication_budget->has_spare_cpu(now);
 }
 
+bool Replicator::is_census_due(const RemoteStatus& remote) const {
+  const auto count_change = [&](auto member) -> uint64_t {
+    return std::max(remote.*member, counted_.*member) - std::min(remote.*member, counted_.*member);
+  };
+  const uint64_t page_count =
+      count_change(&RemoteStatus::replica_page_count) + count_change(&RemoteStatus::added_replica_page_count);
+  const uint64_t change_count =
+      count_change(&RemoteStatus::transfer_count) + count_change(&RemoteStatus::freed_count) +
+      count_change(&RemoteStatus::usable_slot_count) + count_change(&RemoteStatus::free_slot_count) +
+      (page_count * geometry_.slots_per_page) +
+      ((tier_.get_replicated_bytes() - counted_bytes_) / geometry_.segment_bytes);
+  return (interval_count_ * kSegmentsPerInterval) + (change_count * kSegmentsPerChange) >= log_.get_end_id();
+}
+
+void Replicator::add_target_page(const SegmentCopies& segment) {
+  if (!segment.is_orphan && target_pages_.emplace(segment.first_lender, segment.first_page).second)
+    ++target_counts_[segment.first_lender];
+}
+
 bool Replicator::continue_census(TimePoint now, const RemoteStatus& remote, bool is_evicting) {
   if (next_id_ == 0) {
-    if (now < census_time_ + kCensusInterval) return false;
-    census_time_ = now;
+    if (now < interval_time_ + kCensusInterval) return false;
+    interval_time_ = now;
+    ++interval_count_;
+    if (!is_census_due(remote)) {
+      failure_count_ = remote.replica_failure_count;
+      next_candidate_ = 0;
+      return false;
+    }
     next_id_ = kFirstSegmentId;
+    segments_.reserve(log_.get_end_id());
   }
+  const size_t first_index = segments_.size();
   const SegmentId end_id = std::min(next_id_ + kSegmentsPerStep, log_.get_end_id());
   tier_.describe_copies(std::exchange(next_id_, end_id), end_id, now, segments_, lenders_);
+  for (const SegmentCopies& segment : std::span(segments_).subspan(first_index)) {
+    if (segment.has_replica) add_target_page(segment);
+  }
   if (end_id < log_.get_end_id()) return true;
   next_id_ = 0;
   finish_census(now, remote, is_evicting);
@@ -127,35 +158,36 @@ bool Replicator::continue_census(TimePoint now, const RemoteStatus& remote, bool
 void Replicator::finish_census(TimePoint now, const RemoteStatus& remote, bool is_evicting) {
   Census census{.lenders = std::exchange(lenders_, {})};
   census.survival_shares = compute_survival_shares(segments_, census.lenders);
-  free_rate_ = std::lerp(free_rate_, static_cast<double>(remote.freed_count - counted_.freed_count),
-                         1.0 / kMinLifetimeCensusCount);
+  const uint32_t interval_count = std::exchange(interval_count_, 0);
+  free_rate_ =
+      std::lerp(free_rate_, static_cast<double>(remote.freed_count - counted_.freed_count) / interval_count,
+                1.0 / kMinLifetimeCensusCount);
   const auto expiring_count = static_cast<size_t>(free_rate_ * kMinLifetimeCensusCount);
   has_lasting_uploads_ = expiring_count <= segments_.size();
 
-  absl::flat_hash_set<std::pair<Incarnation, PageIndex>> pages;
-  const auto add_page = [&](const SegmentCopies& segment) {
-    if (!segment.is_orphan && pages.emplace(segment.first_lender, segment.first_page).second)
-      ++census.target_counts[segment.first_lender];
-  };
-  for (const SegmentCopies& segment : segments_) {
-    if (segment.has_replica) add_page(segment);
-  }
+  // Their copies make the next census due.
+  const size_t max_count = kSegmentsPerInterval + (log_.get_end_id() / kSegmentsPerChange);
   candidates_ = {};
   next_candidate_ = 0;
   for (const SegmentCopies& segment :
-       select_candidates(std::exchange(segments_, {}), expiring_count, is_evicting)) {
-    add_page(segment);
+       select_candidates(std::exchange(segments_, {}), expiring_count, is_evicting, max_count)) {
+    add_target_page(segment);
     candidates_.push_back(segment.handle);
   }
+  target_pages_ = {};
+  census.target_counts = std::exchange(target_counts_, {});
   // The mirrors of the next uploads are leased in advance, which saves reading those back.
   const double next_slot_count =
-      has_lasting_uploads_ ? static_cast<double>(std::min<uint64_t>(
-                                 remote.uploaded_count - counted_.uploaded_count, remote.free_slot_count))
-                           : 0;
+      has_lasting_uploads_
+          ? static_cast<double>(std::min<uint64_t>(
+                (remote.uploaded_count - counted_.uploaded_count) / interval_count, remote.free_slot_count))
+          : 0;
   for (auto& [lender, count] : census.target_counts)
     count += static_cast<uint32_t>(std::ceil(
         next_slot_count / static_cast<double>(geometry_.slots_per_page * census.target_counts.size())));
   counted_ = remote;
+  counted_bytes_ = tier_.get_replicated_bytes();
+  failure_count_ = remote.replica_failure_count;
 
   return_surplus_pages(census, now);
   const std::scoped_lock lock(mutex_);

@@ -1,11 +1,14 @@
-// Decides which segments get a replica and when, and how many replica pages the tenant needs. Once a second
-// it takes a census of the segments with remote copies, in bounded steps. See journal/replicas.md.
+// Decides which segments get a replica and when, and how many replica pages the tenant needs. It takes a
+// census of the segments with remote copies in bounded steps, once a second unless it is large and little has
+// changed. See journal/replicas.md.
 //
 // With spare CPU and link, an upload sends its buffer on to the replica's slot. The other segments are read
 // back from their lender, the most valuable first. Without them, nothing is copied and no page is requested.
 //
 // Only the maintenance thread calls run_step. get_report is thread-safe.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <mutex>
@@ -48,6 +51,8 @@ class Replicator {
   static Balance compute_balance(const Census& census, const std::map<Incarnation, ReplicaCounts>& counts,
                                  TimePoint now);
   bool has_spare_capacity(TimePoint now, const RemoteStatus& remote, const Load& load) const;
+  bool is_census_due(const RemoteStatus& remote) const;
+  void add_target_page(const SegmentCopies& segment);
   // Returns true while the census continues.
   bool continue_census(TimePoint now, const RemoteStatus& remote, bool is_evicting);
   void finish_census(TimePoint now, const RemoteStatus& remote, bool is_evicting);
@@ -60,12 +65,17 @@ class Replicator {
   const Log& log_;
   RemoteTier& tier_;
 
-  TimePoint census_time_ = TimePoint::min();  // When the latest one began.
-  SegmentId next_id_ = 0;                     // 0 between censuses.
+  TimePoint interval_time_ = TimePoint::min();  // When a census last began or was skipped.
+  uint32_t interval_count_ = 0;                 // Since the latest census.
+  SegmentId next_id_ = 0;                       // 0 between censuses.
   std::vector<SegmentCopies> segments_;
   LenderTable lenders_;
+  absl::flat_hash_set<std::pair<Incarnation, PageIndex>> target_pages_;  // See Census::target_counts.
+  std::map<Incarnation, uint32_t> target_counts_;
   RemoteStatus counted_;             // At the end of the latest census.
-  double free_rate_ = 0;             // Of segments with remote copies, for each census.
+  uint64_t counted_bytes_ = 0;       // Likewise, the replicated ones.
+  uint64_t failure_count_ = 0;       // RemoteStatus::replica_failure_count at the latest interval.
+  double free_rate_ = 0;             // Of segments with remote copies, for each interval.
   bool has_lasting_uploads_ = true;  // They outlive the segments that are about to be freed.
   std::vector<SegmentHandle> candidates_;
   size_t next_candidate_ = 0;

@@ -11,6 +11,8 @@ namespace memtide {
 namespace {
 
 constexpr uint32_t kSegmentsPerStep = 1024;
+// Unless items are known to expire sooner, a larger tenant is inspected less than once a second.
+constexpr uint32_t kSegmentsPerSecond = 16'384;
 
 }  // namespace
 
@@ -22,12 +24,12 @@ void SegmentInspector::check_flush() {
 }
 
 MaintenanceStatus SegmentInspector::run_step(const SpaceSnapshot& snapshot) {
-  if (next_id_ == kNoInspection &&
-      (flushed_segments_.check_space(snapshot) || snapshot.unix_now != inspection_time_))
+  if (next_id_ == kNoInspection && (flushed_segments_.check_space(snapshot) || is_due(snapshot.unix_now)))
     next_id_ = kFirstSegmentId;
   if (next_id_ == kNoInspection) return MaintenanceStatus::kIdle;
   if (next_id_ == kFirstSegmentId) {
     inspection_time_ = snapshot.unix_now;
+    due_time_ = inspection_time_ + (store_.get_log().get_end_id() / kSegmentsPerSecond);
     flushed_segments_.start_inspection();
     selector_.discard_candidates();
   }
@@ -42,6 +44,11 @@ MaintenanceStatus SegmentInspector::run_step(const SpaceSnapshot& snapshot) {
     saved_ratio_ = std::exchange(saved_bytes_, 0) / std::max(1.0, std::exchange(live_bytes_, 0));
   }
   return MaintenanceStatus::kWorking;
+}
+
+// The clock can step back.
+bool SegmentInspector::is_due(UnixSeconds now) const {
+  return now < inspection_time_ || (now > inspection_time_ && (now >= due_time_ || has_flushed_segments_));
 }
 
 bool SegmentInspector::inspect_segment(const SpaceSnapshot& snapshot, Segment& segment) {
@@ -65,7 +72,7 @@ bool SegmentInspector::inspect_segment(const SpaceSnapshot& snapshot, Segment& s
     if (segment.expiry_scan_time <= snapshot.unix_now &&
         !std::exchange(segment.maintenance.awaits_scan, true))
       expired_segments_.push_back(make_handle(segment));
-    check_garbage(segment);
+    check_segment(segment);
   }
   if (const uint32_t used_bytes = segment.get_used_bytes(); used_bytes > 0) {
     const double live_bytes = subtract_saturating(used_bytes, segment.dead_bytes.load());
@@ -75,7 +82,8 @@ bool SegmentInspector::inspect_segment(const SpaceSnapshot& snapshot, Segment& s
   return true;
 }
 
-void SegmentInspector::check_garbage(const Segment& segment) {
+void SegmentInspector::check_segment(const Segment& segment) {
+  due_time_ = std::min(due_time_, segment.get_restored_scan_time());
   if (segment.is_sealed() && selector_.get_garbage_share(segment) >= kIdleGarbageShare &&
       !std::exchange(has_idle_garbage_, true))
     selector_.discard_candidates();

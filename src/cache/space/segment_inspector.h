@@ -1,4 +1,4 @@
-// Visits every segment once a second, and after a flush. It drops the flushed ones, and finds those with
+// Visits every segment periodically, and after a flush. It drops the flushed ones, and finds those with
 // expired items or much garbage. Not thread-safe, except for get_saved_ratio.
 #pragma once
 
@@ -22,7 +22,8 @@ class SegmentInspector {
 
   // Returns an unclaimed segment whose expiry scan is due, or null.
   Segment* take_expired_segment(UnixSeconds now);
-  void check_garbage(const Segment& segment);
+  // Notes the garbage and the next expiry of an unclaimed segment.
+  void check_segment(const Segment& segment);
   // True from the sight of a segment with kIdleGarbageShare until clear_idle_garbage.
   bool has_idle_garbage() const { return has_idle_garbage_; }
   void clear_idle_garbage() { has_idle_garbage_ = false; }
@@ -34,6 +35,7 @@ class SegmentInspector {
  private:
   static constexpr SegmentId kNoInspection = 0;
 
+  bool is_due(UnixSeconds now) const;
   // Returns false if it has to wait for a grace period.
   bool inspect_segment(const SpaceSnapshot& snapshot, Segment& segment);
 
@@ -44,7 +46,8 @@ class SegmentInspector {
   FlushedSegments flushed_segments_{store_};
 
   SegmentId next_id_ = kFirstSegmentId;
-  UnixSeconds inspection_time_ = 0;
+  UnixSeconds inspection_time_ = 0;  // When the latest one began.
+  UnixSeconds due_time_ = 0;
   uint64_t first_live_sequence_ = 0;
   bool has_flushed_segments_ = false;  // From a flush until an inspection has retained none.
   bool has_idle_garbage_ = false;

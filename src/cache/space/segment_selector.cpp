@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/arithmetic.h"
+#include "base/prefetch.h"
 #include "cache/cleaner/item_reviewer.h"
 #include "cache/space/job_planner.h"
 
@@ -19,6 +20,9 @@ constexpr size_t kMaxSegmentsPerBusyCleaning = 64;
 // Small segments lower that count to one for each this many bytes. Otherwise the searches would take several
 // times the CPU of the cleanings.
 constexpr size_t kCleanedBytesPerVisit = 128;
+// Between two searches, a plan ranks only this many segments of a tier, whatever its size.
+constexpr size_t kMaxRankedCount = 2 * Findings::kMaxRemoteCount;
+constexpr size_t kPrefetchDistance = 8;  // In segments.
 // A cleaning that frees less of its segment has freed almost nothing.
 constexpr double kMinYieldShare = 1.0 / 16;
 // While a writer waits, this many such cleanings in a row count as one stall.
@@ -97,9 +101,12 @@ std::vector<double> SegmentSelector::update_garbage(GarbageList& list, const Gar
                              ? kMaxSegmentsPerBusyCleaning
                              : kMaxSegmentsPerCleaning);
   // Only the segments that are returned are checked, since `is_eligible` takes locks.
-  const auto select_segments = [&](auto&& segments) {
+  const auto select_segments = [&](std::span<Segment* const> segments) {
     std::vector<std::pair<double, Segment*>> ranks;
-    for (Segment* segment : segments) {
+    for (size_t index = kPrefetchDistance; Segment * segment : segments) {
+      if (index < segments.size())
+        prefetch_range<PrefetchIntent::kRead>(reinterpret_cast<const char*>(segments[index++]), 0,
+                                              sizeof(Segment));
       if (!segment->is_sealed() || std::ranges::count(query.groups, SegmentOrder::get_group(*segment)) == 0)
         continue;
       if (const double share = get_garbage_share(*segment); share >= query.min_share)
@@ -122,16 +129,27 @@ std::vector<double> SegmentSelector::update_garbage(GarbageList& list, const Gar
         list.segments.push_back(segment);
       }
     }
+    if (list.segments.size() > kMaxRankedCount) {
+      list.runners_up.insert(list.runners_up.end(), list.segments.rbegin(),
+                             list.segments.rend() - kMaxRankedCount);
+      list.segments.resize(kMaxRankedCount);
+    }
     return shares;
   };
   if (list.cleaning_count < max_cleaning_count) {
+    for (; list.segments.size() < kMaxRankedCount && !list.runners_up.empty(); list.runners_up.pop_back()) {
+      if (std::ranges::count(list.segments, list.runners_up.back()) == 0)
+        list.segments.push_back(list.runners_up.back());
+    }
     if (list.segments.empty()) return {};
     if (std::vector shares = select_segments(list.segments); !shares.empty()) return shares;
   }
   list = {.cleaning_count = 0, .is_current = true};
-  return select_segments(query.groups |
-                         std::views::transform([&](Group group) { return order_.get_segments(group); }) |
-                         std::views::join);
+  std::vector<Segment*> segments;
+  segments.reserve(segment_count);
+  for (const Group group : query.groups)
+    std::ranges::copy(order_.get_segments(group), std::back_inserter(segments));
+  return select_segments(segments);
 }
 
 // The cleaner packs items that are being read together. A writer does not wait for a long run of such

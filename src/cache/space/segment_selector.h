@@ -68,10 +68,11 @@ class SegmentSelector {
   // The best segments of a tier. It keeps enough of a search that the mean cost does not grow with the
   // tenant.
   struct GarbageList {
-    std::vector<Segment*> segments;
-    size_t cleaning_count = kStale;  // Since the search.
-    bool is_current = false;         // The search has followed start_planning.
-    bool has_eviction = false;       // One has started while `is_current`.
+    std::vector<Segment*> segments;    // Each plan ranks these again.
+    std::vector<Segment*> runners_up;  // They replace those that have been cleaned. The best is last.
+    size_t cleaning_count = kStale;    // Since the search.
+    bool is_current = false;           // The search has followed start_planning.
+    bool has_eviction = false;         // One has started while `is_current`.
   };
 
   struct GarbageQuery {

@@ -87,7 +87,7 @@ bool SlotWaitQueue::has_blocked_writer(const LogStatus& log) const {
 
 // A writer that finds no space after all waits again.
 MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceSnapshot& snapshot) {
-  std::unique_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   bool has_ready_lane = false;
   bool awaits_turn = false;
   for (Lane& lane : lanes_) {
@@ -104,9 +104,16 @@ MaintenanceStatus SlotWaitQueue::wake_writers(const SpaceSnapshot& snapshot) {
     lane.parked_start = kNoWait;
   }
   has_parked_writer_ = false;
-  lock.unlock();
-  waiters_.notify_waiters();
+  has_woken_writer_ = true;
   return MaintenanceStatus::kIdle;
+}
+
+// A woken worker often preempts this thread, and the other maintenance threads would wait for it.
+void SlotWaitQueue::notify_writers(std::unique_lock<std::mutex>& maintenance_lock) {
+  if (!std::exchange(has_woken_writer_, false)) return;
+  maintenance_lock.unlock();
+  waiters_.notify_waiters();
+  maintenance_lock.lock();
 }
 
 WaitDecision SlotWaitQueue::decide_wait(const SpaceSnapshot& snapshot, bool is_full) {

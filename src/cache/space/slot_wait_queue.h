@@ -47,8 +47,10 @@ class SlotWaitQueue {
   bool has_slow_uploads(TimePoint now) const { return now < slow_upload_end_time_.load(); }
   void set_awaits_lent_pages(bool is_enabled) { awaits_lent_pages_ = is_enabled; }
 
-  // Maintenance, as are all further methods. Wakes the writers if one of them can take a slot.
+  // Maintenance, as are all further methods. Ends the writers' wait if one of them can take a slot.
   MaintenanceStatus wake_writers(const SpaceSnapshot& snapshot);
+  // Call it after wake_writers. It releases `maintenance_lock` while it calls the waiters.
+  void notify_writers(std::unique_lock<std::mutex>& maintenance_lock);
   // `is_full` means that the leased pages evict too.
   WaitDecision decide_wait(const SpaceSnapshot& snapshot, bool is_full);
   // Call it instead of an eviction that rule 1 forbids.
@@ -99,9 +101,10 @@ class SlotWaitQueue {
   bool has_timed_out_ = false;           // Of rule 2.
   Duration slot_wait_{};                 // Since the last client segment.
   Duration transfer_wait_{};             // Since the last transfer that has succeeded.
-  Duration link_wait_{};       // The recent wait while the link was the limit. It falls at other times.
-  Duration page_wait_{};       // Of rule 1, since page_count_ last rose.
-  bool awaited_page_ = false;  // In the previous step.
+  Duration link_wait_{};           // The recent wait while the link was the limit. It falls at other times.
+  Duration page_wait_{};           // Of rule 1, since page_count_ last rose.
+  bool awaited_page_ = false;      // In the previous step.
+  bool has_woken_writer_ = false;  // Until notify_writers.
   TimePoint step_time_;
   TimePoint turn_end_time_;
   uint32_t page_count_ = 0;

@@ -13,7 +13,8 @@
 namespace memtide {
 namespace {
 
-// A further thread joins once the present ones are busy for this share of the time.
+// A further thread joins once the present ones are busy for this share of the time, or for half of it
+// while writers wait.
 constexpr double kMaxThreadUtilization = 0.75;
 // How long an owner that needs its pages waits for uploads, unless the link is the limit.
 constexpr Duration kMaxOwnerWait = kMaxWriterWait / 2;
@@ -52,6 +53,7 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now,
   now_ = std::max(now_, now);
   unix_now_ = unix_now;
   MaintenanceStatus status = std::max(run_bookkeeping(), run_owner_step());
+  wait_queue_.notify_writers(lock);
   if (free_thread_indexes_.empty()) return status;
   const uint64_t step_number = ++step_number_;
   const auto is_ready = [&](const ActiveJob& job) {
@@ -256,12 +258,13 @@ void SpaceManager::advance_epoch(const SpaceSnapshot& snapshot) {
 // Each further job that copies needs spare slots. Writers get those back if no job can replace them, and a
 // release of pages does at once.
 void SpaceManager::update_thread_demand(const SpaceSnapshot& snapshot, bool has_job) {
+  const double max_utilization = kMaxThreadUtilization / (1 + snapshot.budget.write_pressure);
   const uint32_t thread_count =
       snapshot.wait.awaits_compression && wait_queue_.has_parked_writer()
           ? store_.get_job_thread_count()
-          : std::min(1 + static_cast<uint32_t>(accountant_.get_busy_count() / kMaxThreadUtilization),
+          : std::min(1 + static_cast<uint32_t>(accountant_.get_busy_count() / max_utilization),
                      store_.get_job_thread_count());
-  thread_demand_ = has_job ? thread_count : 1;
+  thread_demand_ = thread_count;
   const bool needs_slots =
       snapshot.release_count > 0 || (!has_job && jobs_.empty() && snapshot.is_writer_waiting);
   const uint32_t job_count =
@@ -304,9 +307,8 @@ MaintenanceStatus SpaceManager::start_next_job(std::unique_lock<std::mutex>& loc
     const size_t job_count = jobs_.size();
     if (try_start_job(snapshot, plan)) {
       if (jobs_.size() == job_count) return MaintenanceStatus::kWorking;
-      const Job::Progress progress = run_job(lock, std::prev(jobs_.end()));
-      if (progress == Job::Progress::kPolling) return MaintenanceStatus::kPolling;
-      if (progress != Job::Progress::kRefused) return MaintenanceStatus::kWorking;
+      if (run_job(lock, std::prev(jobs_.end())) != Job::Progress::kRefused)
+        return MaintenanceStatus::kWorking;
     }
     refused_kinds.set(static_cast<size_t>(plan.kind));
   }
@@ -487,8 +489,12 @@ Job::Progress SpaceManager::run_job(std::unique_lock<std::mutex>& lock, std::lis
   const JobContext context = make_context(snapshot, *job, store_.get_worker_state(thread_index));
   free_thread_indexes_.pop_back();
   job->is_running = true;
+  const bool needs_thread =
+      job->step_number == 0 && store_.get_job_thread_count() - free_thread_indexes_.size() < thread_demand_;
   store_.get_epochs().enter_section(thread_index);
   lock.unlock();
+  // The next job need not wait for this one's end.
+  if (needs_thread) store_.get_options().callbacks.request_maintenance();
   const Job::Progress progress = job->job->run_step(context);
   store_.get_epochs().leave_section(thread_index);
   lock.lock();
@@ -546,7 +552,7 @@ void SpaceManager::finish_job(const SpaceSnapshot& snapshot, const ActiveJob& jo
       drop_clean_copy(*segment);
     } else {
       order_.update_group(*segment);
-      if (job.kind == JobKind::kExpire) inspector_.check_garbage(*segment);
+      if (job.kind == JobKind::kExpire) inspector_.check_segment(*segment);
     }
   }
 }

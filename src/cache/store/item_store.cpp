@@ -172,7 +172,9 @@ void ItemStore::remove_lost_entries(uint32_t shard, ThreadState& state) {
     const Cause cause = find_loss_cause(entry);
     if (cause == Cause::kUnknown) return false;
     count_removal(entry, cause, index_.get_key_id(shard, slot), state);
-    account_removal(entry, state);
+    // Without a local copy or a directory, the record's size is unknown. Log::reclaim_slots accounts for it.
+    const bool has_size = entry.is_chain() || log_.get_segment(entry.segment).kind == SegmentKind::kOverflow;
+    has_size ? account_removal(entry, state) : state.entry_count.add(-1);
     return true;
   });
 }

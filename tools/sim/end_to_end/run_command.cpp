@@ -75,13 +75,16 @@ void print_counters(const bench::Tenant& tenant, Duration elapsed, ServerModel& 
   const Cache& cache = server.get_cache(tenant.name);
   const CacheUsage usage = cache.get_usage(server.get_machine().get_time());
   const CacheCounters counters = cache.get_counters();
+  const ReplicaReport replicas = cache.get_replica_report(server.get_machine().get_time());
   fmt::print(stderr,
              "seconds={:.2f} local_pages={} remote_pages={} free_remote_pages={} items={} misses={} "
-             "unavailable={} evicted={} stored_bytes={} demoted_bytes={} relocated_bytes={}\n",
+             "unavailable={} evicted={} stored_bytes={} demoted_bytes={} relocated_bytes={} "
+             "replica_pages={} replicated_bytes={} rack_survival_share={:.3f}\n",
              to_seconds(elapsed), usage.local_pages, usage.remote_pages, usage.free_remote_pages,
              usage.item_count, counters.count_misses(), counters[get_miss_counter(Cause::kUnavailable)],
              counters[Counter::kEvictedItems], counters[Counter::kStoredBytes],
-             counters[Counter::kDemotedBytes], counters[Counter::kRelocatedBytes]);
+             counters[Counter::kDemotedBytes], counters[Counter::kRelocatedBytes], replicas.page_count,
+             replicas.written_bytes, replicas.rack_survival_share);
 }
 
 void print_result(const bench::Workload& workload, const SimulationResult& result, bool prints_json) {
