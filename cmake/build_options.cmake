@@ -43,12 +43,10 @@ function(memtide_add_library name)
   target_link_libraries(memtide_${name} PUBLIC ${ARG_DEPENDS})
 endfunction()
 
-# These long tests have one thread, so ThreadSanitizer would only slow them down. The other builds run them.
+# These long tests have one thread, but tests/support/test_main.cpp cannot tell, since they start memcached.
 set(MEMTIDE_TEST_FILTER "*")
 if(MEMTIDE_SANITIZERS MATCHES thread)
-  string(JOIN ":" MEMTIDE_TEST_FILTER
-    "-BorrowedMetadataTest.*" "CapacityTest.*" "DifferentialTest.*Remote" "*/FaultScenarioTest.*" "GossipTest.*"
-    "ProtectedOrderTest.*" "*SharedLinkTest.*" "*AcrossUpgrades*" "*/UpgradeAtAnyStepTest.*")
+  set(MEMTIDE_TEST_FILTER "-DifferentialTest.*Remote")
 endif()
 
 # Declares the GoogleTest executable <name>_test and registers its cases with CTest.
@@ -56,10 +54,10 @@ function(memtide_add_test name)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "SOURCES;DEPENDS")
   add_executable(${name}_test ${ARG_SOURCES})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(${name}_test PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name}_test PRIVATE ${ARG_DEPENDS} memtide_test_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 TEST_FILTER ${MEMTIDE_TEST_FILTER}
-    PROPERTIES TIMEOUT 600)
+    NO_PRETTY_VALUES PROPERTIES TIMEOUT 600)
 endfunction()
 
 # Declares the libFuzzer executable <name>_fuzzer if MEMTIDE_BUILD_FUZZERS is on. The target `fuzzers`

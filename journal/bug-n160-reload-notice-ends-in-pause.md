@@ -29,5 +29,5 @@ under notice. With the idle server paused for good, its borrower kept 16,136 ite
 with a notice of two terms, one of two runs with 4.8 s lost 58,900 items, since the borrower gave up after about 5.3 s.
 
 **Tests.** `ReloadNoticeTest.OutlastsAPauseOfTheOnlyIdleServer` and `ModeChangeNoticeTest.*`, which failed without the fix.
-`FaultScenarioReloadTest.NoticesEndWithinTheSettleTime` has the three seeds of the table.
+`ReloadNoticeLengthTest.*` and `ReloadNoticeTest.EndsWithinTwoTerms*` fail with the other lengths. The table's seeds now give other scenarios.
 `ReloadNoticeTest.OutlastsThatPauseAfterARaisedFloor` is expected to fail.

@@ -1,3 +1,6 @@
+add_library(memtide_test_main STATIC support/test_main.cpp)
+target_link_libraries(memtide_test_main PUBLIC GTest::gmock PRIVATE absl::config)
+
 # One subdirectory for each component.
 add_subdirectory(admin)
 add_subdirectory(base)

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/tracker/mechanism.h"
 #include "tests/cluster/scripted_fleet.h"
 
 namespace memtide {
@@ -22,6 +23,16 @@ class ReloadTest : public ScriptedFleetTest {
                       [&](Market& market) { return market.transfer_pages(kFirst, kSecond, page_count, {}); });
   }
 };
+
+// Otherwise a reload whose shortfall appears in several steps can outlast two lease terms.
+TEST(ReloadNoticeLengthTest, TheLongNoticeCountsFromTheReload) {
+  Mechanism mechanism({.lease_term = 5s}, std::make_unique<sim::InactivePolicy>(), {});
+  mechanism.context.reload_time = TimePoint(60s);
+  for (const auto& [time, notice] : {std::pair(60s, 9s), std::pair(62s, 7s), std::pair(68s, 5s)}) {
+    mechanism.context.now = TimePoint(time);
+    EXPECT_EQ(mechanism.choose_reload_notice(0), notice) << "at " << time.count() << " s";
+  }
+}
 
 TEST_F(ReloadTest, ZeroFloorLeavesTheMinimum) {
   reload_server(0, [](auto& settings) { settings.tenants[0].floor_pages = 0; });

@@ -1,5 +1,7 @@
 """With replicas, the loss of a rack or of every replica loses no item, and the loss of both copies is only a miss."""
 
+import time
+
 import pytest
 
 from faults import injections
@@ -117,5 +119,38 @@ def test_racing_clients_see_no_old_value_in_a_replica(replicated_fleet, inject):
         for lender in (find_busiest_lender(first_lenders), second):
             with inject(fleet, lender):
                 history.wait_for_count("server_memtide_remote_hits", 500)
+    assert history.get_window().counts["server_memtide_checksum_failures"] == 0
+    fleet.measure_recovery()
+
+
+def test_racing_clients_see_no_flushed_value_in_a_replica(replicated_fleet):
+    """Reads prefer a copy at the server that is not delayed."""
+    fleet = replicated_fleet
+    borrower, *first_lenders, _ = fleet.servers
+    delayed_links = [link for lender in first_lenders for link in fleet.get_links_from(lender)]
+
+    def wait_for_copy():
+        """No copy is due if a flush has come just before the pause, so each pause is bounded."""
+        initial_bytes = borrower.get_metric("tenant_replicated_bytes_total", TENANT)
+
+        def has_copied():
+            return borrower.get_metric("tenant_replicated_bytes_total", TENANT) > initial_bytes
+
+        def pause_until_copied():
+            history.wait_for_count("server_memtide_remote_hits", 200)
+            with history.pause_clients():
+                end_time = time.monotonic() + 3
+                wait_until(lambda: has_copied() or time.monotonic() > end_time)
+            return has_copied()
+
+        wait_until(pause_until_copied, "a copy")
+
+    with (fleet.proxy.inject_fault(delayed_links, delay_ms=2),
+          HistoryRun(get_first_endpoint(borrower), keys=10_000, clients=2, rate=10_000, flush_interval="1s",
+                     min_requests_per_flush=15_000, lender_outages=True) as history):
+        for _ in range(2):
+            wait_for_copy()
+            history.wait_for_count("flushes", 1)
+        history.wait_for_count("server_memtide_remote_hits", 200)
     assert history.get_window().counts["server_memtide_checksum_failures"] == 0
     fleet.measure_recovery()

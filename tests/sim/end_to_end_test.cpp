@@ -45,6 +45,25 @@ void expect_no_loss(const TenantOutcome& tenant, uint64_t min_item_count) {
   EXPECT_EQ(tenant.lost_items, 0);
 }
 
+bench::Workload load_test_workload(const std::string& name, const bench::Link& link, bool uses_replicas,
+                                   uint64_t seed) {
+  const std::filesystem::path path = std::filesystem::path(MEMTIDE_WORKLOAD_DIRECTORY) / (name + ".toml");
+  bench::Workload workload = bench::load_workload(path, {.seed = seed}).value();
+  workload.link = link;
+  workload.uses_replicas = uses_replicas;
+  return workload;
+}
+
+double count_surge_misses(const bench::Link& link, bool uses_replicas, uint64_t seed) {
+  double miss_count = 0;
+  for (const TenantOutcome& tenant :
+       run_simulation(load_test_workload("surge", link, uses_replicas, seed), {.seed = seed}).tenants) {
+    EXPECT_EQ(tenant.wrong_values, 0) << tenant.name;
+    miss_count += static_cast<double>(tenant.sum_phases().misses);
+  }
+  return miss_count;
+}
+
 // The parameter is the seed.
 class EndToEndTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -52,11 +71,8 @@ class EndToEndTest : public testing::TestWithParam<uint64_t> {
 
   SimulationResult run_workload(const std::string& name, const bench::Link& link,
                                 SimulationOptions options = {}) const {
-    const std::filesystem::path path = std::filesystem::path(MEMTIDE_WORKLOAD_DIRECTORY) / (name + ".toml");
-    bench::Workload workload = bench::load_workload(path, {.seed = GetParam()}).value();
-    workload.link = link;
+    bench::Workload workload = load_test_workload(name, link, uses_replicas_, GetParam());
     workload.pauses = pauses_;
-    workload.uses_replicas = uses_replicas_;
     options.seed = GetParam();
     SimulationResult result = run_simulation(workload, options);
     for (const TenantOutcome& tenant : result.tenants) EXPECT_EQ(tenant.wrong_values, 0) << tenant.name;
@@ -214,19 +230,22 @@ TEST_P(EndToEndTest, WithReplicasAStoppedLenderCostsNoHitAndNoItem) {
   EXPECT_LT(get_p99_milliseconds(sessions), 2);
 }
 
-// On the slow link, any change of timing moves a run's misses by up to 3%, in either direction.
-TEST_P(EndToEndTest, ReplicasCostNoHitsOnFastOrSlowLinks) {
-  for (const auto& [link, max_ratio] :
-       {std::pair(kDefaultLink, 1.01), std::pair(make_jittery_link(40), 1.05)}) {
-    const auto count_misses = [&](const bench::Link& run_link, bool uses_replicas) {
-      uses_replicas_ = uses_replicas;
-      double miss_count = 0;
-      for (const TenantOutcome& tenant : run_workload("surge", run_link).tenants)
-        miss_count += static_cast<double>(tenant.sum_phases().misses);
-      return miss_count;
-    };
-    EXPECT_LT(count_misses(link, true), max_ratio * count_misses(link, false));
+TEST_P(EndToEndTest, ReplicasCostNoHitsOnAFastLink) {
+  EXPECT_LT(count_surge_misses(kDefaultLink, true, GetParam()),
+            1.01 * count_surge_misses(kDefaultLink, false, GetParam()));
+}
+
+// Any change of timing moves one seed's ratio, whose standard deviation is 0.85%. That of 12 seeds is 0.25%.
+TEST(ReplicaCostTest, ReplicasCostNoHitsOnASlowLink) {
+  if (!std::string_view(MEMTIDE_SANITIZERS).empty()) GTEST_SKIP() << "24 runs take minutes with a sanitizer";
+  set_log_level("error");
+  double miss_count = 0;
+  double baseline_miss_count = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    miss_count += count_surge_misses(make_jittery_link(40), true, seed);
+    baseline_miss_count += count_surge_misses(make_jittery_link(40), false, seed);
   }
+  EXPECT_LT(miss_count, 1.01 * baseline_miss_count);
 }
 
 TEST_P(EndToEndTest, ADrainPromotesReplicas) {

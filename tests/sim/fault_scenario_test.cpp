@@ -60,14 +60,6 @@ TEST_P(FaultScenarioTest, PromisesHoldWhileTenantsMove) {
   EXPECT_GT(adopted_page_count, 100);
 }
 
-// With these seeds, a longer notice leaves a reload incomplete.
-TEST(FaultScenarioReloadTest, NoticesEndWithinTheSettleTime) {
-  for (const uint64_t seed : {132U, 353U, 932U}) {
-    EXPECT_EQ(run_fault_scenario({.seed = seed, .policy = PolicyKind::kRandom}).violation, std::nullopt)
-        << "seed " << seed;
-  }
-}
-
 INSTANTIATE_TEST_SUITE_P(Policies, FaultScenarioTest,
                          testing::Values(PolicyKind::kProduction, PolicyKind::kRandom), [](const auto& test) {
                            return test.param == PolicyKind::kRandom ? "Random" : "Production";

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from support.processes import BINARY_DIRECTORY, is_sanitizer_build
+from support.processes import BINARY_DIRECTORY, get_sanitizer
 
 
 def run_search(directory, *arguments):
@@ -18,10 +18,12 @@ def run_search(directory, *arguments):
 
 @pytest.mark.starts_first
 def test_cache_stays_within_the_bounds_of_lru(tmp_path):
-    # The results do not depend on the build, so a slow one runs only enough seeds to check memory accesses.
-    seed_count, max_size = ("20", "64MiB") if is_sanitizer_build() else ("32", "128MiB")
-    rows, _ = run_search(tmp_path, "--seeds", seed_count, "--max-size", max_size, "--jobs", "4", "--check")
-    assert rows
+    # The results do not depend on the build. ASan gets enough seeds to check memory accesses. Each seed runs on one
+    # thread, so TSan needs only two at once.
+    arguments = {None: ["--seeds", "32", "--max-size", "128MiB"], "asan": ["--seeds", "20", "--max-size", "64MiB"],
+                 "tsan": ["--first-seed", "19", "--seeds", "2"]}[get_sanitizer()]
+    rows, _ = run_search(tmp_path, *arguments, "--jobs", "4", "--check")
+    assert len(rows) >= 2
 
 
 def test_written_workload_file_repeats_its_seed(tmp_path):

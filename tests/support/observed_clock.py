@@ -3,6 +3,7 @@
 import select
 import time
 from bisect import bisect_left, bisect_right
+from pathlib import Path
 
 from support.fleet import TIMEOUT_SECONDS, Server
 from support.run_queue_delays import RunQueueDelays
@@ -25,9 +26,11 @@ class ObservedClock:
         self._connections = [TextConnection(server.get_endpoint(tenant))
                              for _ in range(server.config["node"]["worker_threads"])]
         self._delays = RunQueueDelays(server)
+        assert server.process is not None
+        self._stat_path = Path(f"/proc/{server.process.pid}/stat")
         self._deadline: float | None = None
         self._step_time = time.monotonic()
-        self._omitted_seconds = 0.0  # The threads' delays and the test's own pauses.
+        self._omitted_seconds = 0.0  # The threads' delays, and the pauses of the test and the server.
         self._ticks = [(self._step_time, 0.0)]  # The end time of each, and `_omitted_seconds` at that time.
 
     def close(self) -> None:
@@ -71,15 +74,19 @@ class ObservedClock:
         return end_time - start_time - (last_tick[1] - first_tick[1])
 
     def _end_step(self) -> float:
-        """Returns the time since the previous call, or 0 if that is so long that the test cannot have run."""
+        """Returns the time since the previous call, or 0 if the server is stopped or the test cannot have run."""
         previous_time, self._step_time = self._step_time, time.monotonic()
-        if (step_seconds := self._step_time - previous_time) < MIN_STALL_SECONDS:
+        if (step_seconds := self._step_time - previous_time) < MIN_STALL_SECONDS and not self._is_server_stopped():
             return step_seconds
         self._omitted_seconds += step_seconds
         return 0
 
+    def _is_server_stopped(self) -> bool:
+        """A worker that blocks or loops leaves the process in another state than T."""
+        return self._stat_path.read_text().rpartition(")")[2].split()[0] == "T"
+
     def _measure_reply(self, connection: TextConnection, deadline: float) -> float:
-        """Sends `mn`, and returns the time in which the test has run without getting the reply."""
+        """Sends `mn`, and returns the time in which the test and the server have run without getting the reply."""
         connection.send_bytes(b"mn\r\n")
         poller = select.poll()
         poller.register(connection.socket, select.POLLIN)

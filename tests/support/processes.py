@@ -56,9 +56,14 @@ def get_memory_bytes(process_id: int, field: str) -> int:
 
 
 @functools.cache
+def get_sanitizer() -> str | None:
+    """Returns "asan" or "tsan" if `memtide` was built with AddressSanitizer or ThreadSanitizer."""
+    match = re.search(rb"__([at]san)_init", MEMTIDE.read_bytes()) if MEMTIDE.exists() else None
+    return None if match is None else match[1].decode()
+
+
 def is_sanitizer_build() -> bool:
-    """Returns whether `memtide` was built with AddressSanitizer or ThreadSanitizer."""
-    return MEMTIDE.exists() and re.search(rb"__[at]san_init", MEMTIDE.read_bytes()) is not None
+    return get_sanitizer() is not None
 
 
 def scale_timeout(seconds: int) -> int:

@@ -44,9 +44,11 @@ void Report::add_batch(std::span<const Request> requests, std::string_view proto
   }
 }
 
-void Report::add_count(const std::string& name, uint64_t count) {
+void Report::add_count(const std::string& name, uint64_t count) { add_counts({{name, count}}); }
+
+void Report::add_counts(const Counts& counts) {
   const std::scoped_lock guard(mutex_);
-  interval_counts_[name] += count;
+  for (const auto& [name, count] : counts) interval_counts_[name] += count;
 }
 
 void Report::add_violation(const std::string& description) {

@@ -15,9 +15,13 @@ namespace memtide::history {
 
 class Report {
  public:
+  using Counts = std::map<std::string, uint64_t>;
+
   // Counts the completed requests of one batch, with latencies from `scheduled_at`.
   void add_batch(std::span<const Request> requests, std::string_view protocol_name, TimePoint scheduled_at);
   void add_count(const std::string& name, uint64_t count);
+  // Adds all of `counts` to the same interval.
+  void add_counts(const Counts& counts);
   void add_violation(const std::string& description);
 
   // Returns the counts and the latency histograms since the previous call.
@@ -26,7 +30,6 @@ class Report {
   nlohmann::json get_summary();
 
  private:
-  using Counts = std::map<std::string, uint64_t>;
   // From a bucket's upper bound in microseconds to its count.
   using Histogram = std::map<uint64_t, uint64_t>;
 

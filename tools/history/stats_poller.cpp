@@ -46,9 +46,11 @@ void poll_stats(const std::stop_token& stop_token, const HostPort& endpoint, Dur
     }
     std::optional<Stats> current = fetch_stats(*stream);
     if (current && previous) {
+      Report::Counts increases;
       for (const std::string name : kCounterNames) {
-        report.add_count("server_" + name, subtract_saturating((*current)[name], (*previous)[name]));
+        increases["server_" + name] = subtract_saturating((*current)[name], (*previous)[name]);
       }
+      report.add_counts(increases);
     }
     previous = std::move(current);
   }
