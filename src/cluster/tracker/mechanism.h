@@ -73,9 +73,6 @@ struct Mechanism : Market {
   Duration choose_reload_notice(uint32_t page_count) const;
   // Reduces `page_count` to the local pages that `receiver` may gain.
   uint32_t limit_local_gain(TenantId receiver, uint32_t page_count) const;
-  // The scans behind Tracker::get_status and Tracker::get_ledger.
-  StatusSnapshot make_status_snapshot(TimePoint now) const;
-  LedgerSnapshot make_ledger_snapshot(TimePoint now) const;
 
   // Without the policy.
   void visit_state(auto& visit) {

@@ -1,6 +1,4 @@
-#include "cluster/core/snapshots.h"
-
-#include "cluster/tracker/mechanism.h"
+#include "cluster/tracker/snapshots.h"
 
 namespace memtide {
 namespace {
@@ -69,12 +67,15 @@ void append_borrowed_extents(const NodeIdentity& lender, const std::string& tena
 
 }  // namespace
 
-StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
+StatusSnapshot make_status_snapshot(const Mechanism& mechanism, TimePoint now) {
+  const TrackerContext& context = mechanism.context;
+  const LocalPool& pool = mechanism.pool;
+  const Lending& lending = mechanism.lending;
   StatusSnapshot status{
       .node = context.node,
       .mode = pool.get_mode(),
-      .member_count = get_member_count(),
-      .membership = gossip.get_status(),
+      .member_count = mechanism.get_member_count(),
+      .membership = mechanism.gossip.get_status(),
       .total_pages = pool.get_ledger().get_total_page_count(),
       .lent_pages = lending.get_lent_page_count(),
       .is_reloading = pool.get_required_page_count() > 0 || !pool.get_stopping_tenants().empty(),
@@ -96,7 +97,7 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
     }
   }
   std::map<TenantId, uint32_t> remote_pages;
-  for (const auto& [lender, session] : borrowing.get_sessions()) {
+  for (const auto& [lender, session] : mechanism.borrowing.get_sessions()) {
     for (const auto& [tenant, holding] : session.get_holdings()) {
       if (!session.is_expired(now)) {
         remote_pages[tenant] += holding.pages.size();
@@ -108,7 +109,7 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
     }
   }
   std::map<TenantId, uint32_t> replica_pages;
-  for (const auto& [lender, session] : borrowing.get_sessions()) {
+  for (const auto& [lender, session] : mechanism.borrowing.get_sessions()) {
     for (const auto& [tenant, replicas] : session.get_replicas()) {
       replica_pages[tenant] += session.is_expired(now) ? 0 : replicas.pages.size();
     }
@@ -123,7 +124,7 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
          .remote_pages = remote_pages[id],
          .reserved_pages = is_reserved ? tenant.reserved_pages : 0,
          .reservation_remaining = is_reserved ? tenant.reservation_end - now : Duration{},
-         .prices = policy->get_prices(id),
+         .prices = mechanism.policy->get_prices(id),
          .unreplaced_pages = unreplaced == context.unreplaced_pages.end() ? 0 : unreplaced->second,
          .replica_pages = replica_pages[id],
          .hosted_replica_pages = tenant.replica_pages});
@@ -131,15 +132,16 @@ StatusSnapshot Mechanism::make_status_snapshot(TimePoint now) const {
   return status;
 }
 
-LedgerSnapshot Mechanism::make_ledger_snapshot(TimePoint now) const {
-  LedgerSnapshot snapshot{.node = context.node.name,
-                          .incarnation = context.node.incarnation,
+LedgerSnapshot make_ledger_snapshot(const Mechanism& mechanism, TimePoint now) {
+  const LocalPool& pool = mechanism.pool;
+  LedgerSnapshot snapshot{.node = mechanism.context.node.name,
+                          .incarnation = mechanism.context.node.incarnation,
                           .total_pages = pool.get_ledger().get_total_page_count(),
-                          .extents = list_owned_extents(*this)};
+                          .extents = list_owned_extents(mechanism)};
   for (const auto& [id, tenant] : pool.get_tenants()) {
     snapshot.tenants.push_back(tenant.published_settings);
   }
-  for (const auto& [lender, session] : borrowing.get_sessions()) {
+  for (const auto& [lender, session] : mechanism.borrowing.get_sessions()) {
     if (session.is_expired(now)) continue;
     for (const bool is_replica : {false, true}) {
       for (const auto& [tenant, holding] : is_replica ? session.get_replicas() : session.get_holdings()) {

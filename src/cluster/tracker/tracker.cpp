@@ -4,6 +4,7 @@
 #include "cluster/core/wire.h"
 
 #include "cluster/tracker/mechanism.h"
+#include "cluster/tracker/snapshots.h"
 #include "serialization/state_codec.h"
 
 namespace memtide {
@@ -388,9 +389,9 @@ void Tracker::shut_down(TimePoint now) {
   }
 }
 
-StatusSnapshot Tracker::get_status(TimePoint now) const { return parts_->make_status_snapshot(now); }
+StatusSnapshot Tracker::get_status(TimePoint now) const { return make_status_snapshot(*parts_, now); }
 
-LedgerSnapshot Tracker::get_ledger(TimePoint now) const { return parts_->make_ledger_snapshot(now); }
+LedgerSnapshot Tracker::get_ledger(TimePoint now) const { return make_ledger_snapshot(*parts_, now); }
 
 std::vector<MemberSnapshot> Tracker::get_members() const {
   std::vector<MemberSnapshot> members;
