@@ -30,6 +30,7 @@ namespace {
 // The share of the memory budget for responses that clients have not read.
 constexpr uint64_t kMinUnsentBytes = 4 * kMiB;
 constexpr uint64_t kPoolBytesPerUnsentByte = 200;
+constexpr size_t kMaxConcurrentMoves = 2;  // From this server. Further ones wait.
 constexpr std::string_view kUpgradePath = "/v1/upgrade";
 // An upgrade closes the admin connections, so those that have just been accepted get this time to be
 // answered.
@@ -179,7 +180,10 @@ class AdminRouter final : public AdminServer {
       return respond(make_text_response(kHttpForbidden, authorized.error()));
     }
     if (path == kUpgradePath) return start_upgrade(request, caller, respond);
-    boost::asio::post(is_reload_path(path) ? reload_thread_ : command_thread_,
+    if (path == kMovePath && !move_threads_) move_threads_.emplace(kMaxConcurrentMoves);
+    boost::asio::post(path == kMovePath      ? *move_threads_
+                      : is_reload_path(path) ? reload_thread_
+                                             : command_thread_,
                       [this, path, caller, body = request.body, respond] {
                         HttpResponse response = run_command(path, body);
                         log_command(path, caller, body, response);
@@ -279,6 +283,7 @@ class AdminRouter final : public AdminServer {
   FleetProxy proxy_;
   boost::asio::thread_pool command_thread_{1};  // A command may wait for a disk.
   boost::asio::thread_pool reload_thread_{1};   // A reload may wait for DNS, which must not delay a recall.
+  std::optional<boost::asio::thread_pool> move_threads_;  // From the first move on.
 };
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/statistics/cache_statistics.h"
 #include "base/statistics/connection_counters.h"
+#include "base/statistics/forwarding_counters.h"
 #include "base/statistics/latency_histogram.h"
 #include "base/statistics/warming_status.h"
 #include "cluster/core/snapshots.h"
@@ -42,6 +43,28 @@ struct NamedCounter {
   uint64_t value = 0;
 };
 
+struct PlacementSnapshot {
+  // One that has left or reached this server.
+  struct Shard {
+    std::string tenant;
+    std::string shard;
+    std::string node;  // Its home.
+    uint64_t move_count = 0;
+    std::string old_listen;  // Empty unless this server forwards it.
+    ForwardingCounters forwarding;
+  };
+  struct Move {
+    std::string tenant;
+    std::string shard;
+    std::string source;
+    std::string destination;
+  };
+
+  std::vector<Shard> shards;
+  std::vector<Move> moves;  // In progress.
+  uint64_t free_bytes = 0;  // The size of the largest tenant that the server can receive.
+};
+
 struct ServerSnapshot {
   StatusSnapshot tracker;
   std::map<std::string, CacheSnapshot> caches;  // By tenant name.
@@ -49,6 +72,7 @@ struct ServerSnapshot {
   bool last_reload_failed = false;
   std::map<std::string, LatencyCounts> lender_latencies;  // Of item reads, by the name of a present lender.
   Duration process_cpu_time{};
+  PlacementSnapshot placement;
 };
 
 struct CurveSample {
@@ -68,6 +92,21 @@ struct ReloadReport {
   std::string path;
   std::vector<std::string> changes;
   std::vector<RemovedTenant> removed_tenants;
+};
+
+struct MoveRequest {
+  std::string tenant;
+  std::string destination;
+  std::optional<HostPort> listen;  // At the destination, which otherwise chooses it.
+};
+
+struct MoveReport {
+  std::string shard;
+  std::string listen;
+  uint64_t item_count = 0;
+  uint64_t byte_count = 0;
+  Duration copy_time{};
+  Duration pause_time{};
 };
 
 class AdminBackend {
@@ -96,6 +135,10 @@ class AdminBackend {
   // Lets `tenant` hold `page_count` pages in total, from idle memory, for `duration`. 0 pages cancel it.
   virtual Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) = 0;
   virtual Result<> forget_server(const std::string& name) = 0;
+  // Returns once the move has ended. Several threads may call it at once.
+  virtual Result<MoveReport> move_tenant(const MoveRequest& request) = 0;
+  // Closes the old addresses of `tenant`, or of all tenants if that is empty, for good. Returns them.
+  virtual Result<std::vector<std::string>> stop_forwarding(const std::string& tenant) = 0;
   // Makes the drain, the reservations and the known servers survive a restart.
   virtual Result<> save_state() = 0;
   // Applies the configuration file, or returns why the present configuration stays in force. Renaming a

@@ -258,6 +258,23 @@ void add_warming_metrics(MetricSet& metrics, const std::string& tenant, const Wa
                       labels);
 }
 
+void add_placement_metrics(MetricSet& metrics, const PlacementSnapshot& placement) {
+  metrics.add_gauge("moves_in_progress", "Tenants that are moving from or to this server.",
+                    static_cast<double>(placement.moves.size()));
+  for (const PlacementSnapshot::Shard& shard : placement.shards) {
+    if (shard.old_listen.empty()) continue;
+    const Labels labels = {{"tenant", shard.tenant}, {"shard", shard.shard}};
+    metrics.add_gauge("forwarded_open_connections",
+                      "Clients that are connected to a moved tenant's old address.",
+                      static_cast<double>(shard.forwarding.open_connections), labels);
+    metrics.add_counter("forwarded_connections", "Connections that the old address has accepted.",
+                        shard.forwarding.accepted_connections, labels);
+    metrics.add_counter("forwarding_failures",
+                        "Connections to the old address that have not reached the new home.",
+                        shard.forwarding.failed_connections, labels);
+  }
+}
+
 void add_resource_metrics(MetricSet& metrics, const std::string& tenant, const CacheSnapshot& cache) {
   const ConnectionCounters& connections = cache.connections;
   for (size_t state = 0; state < kRequestStateNames.size(); ++state) {
@@ -289,6 +306,7 @@ void add_resource_metrics(MetricSet& metrics, const std::string& tenant, const C
 std::string format_metrics(const ServerSnapshot& snapshot, const Config& config, const History& history) {
   MetricSet metrics;
   add_server_metrics(metrics, snapshot);
+  add_placement_metrics(metrics, snapshot.placement);
   metrics.add_gauge("may_lend", "1 if the server's mode is fleet, and it is not drained.",
                     config.trading.mode == TradingMode::kFleet && !snapshot.tracker.is_draining ? 1 : 0);
   for (const TenantSnapshot& tenant : snapshot.tracker.tenants) {

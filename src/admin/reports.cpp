@@ -136,6 +136,19 @@ json describe_lease(const LeaseSnapshot& lease) {
   return {{"node", lease.peer_node}, {"tenant", lease.tenant}, {"page_count", lease.page_count}};
 }
 
+json describe_move(const PlacementSnapshot::Move& move) {
+  return {{"tenant", move.tenant}, {"shard", move.shard}, {"from", move.source}, {"to", move.destination}};
+}
+
+json describe_moved_shard(const PlacementSnapshot::Shard& shard) {
+  return {{"tenant", shard.tenant},
+          {"shard", shard.shard},
+          {"node", shard.node},
+          {"move_count", shard.move_count},
+          {"forwarded_from", shard.old_listen.empty() ? json() : json(shard.old_listen)},
+          {"forwarded_connections", shard.forwarding.open_connections}};
+}
+
 std::string_view to_string(TradeKind kind) {
   switch (kind) {
     case TradeKind::kTransfer:
@@ -186,9 +199,11 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
   const StatusSnapshot& status = snapshot.tracker;
   const auto describe_shard = [&](const TenantSnapshot& tenant) {
     json description = describe_tenant(tenant, snapshot, history);
-    if (const auto found = std::ranges::find(config.tenants, tenant.settings.name, &TenantConfig::name);
-        found != config.tenants.end())
+    if (const TenantConfig* found = config.find_tenant(tenant.settings.name)) {
       description["listen"] = to_string(found->listen);
+      description["shard"] = config.get_shard(*found);
+      description["serving"] = !found->is_moving;
+    }
     return description;
   };
   const auto describe_loss = [&](const LossRecord& loss) -> json {
@@ -231,6 +246,9 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"tenants", to_array(status.tenants, describe_shard)},
       {"lent", to_array(status.lent, describe_lease)},
       {"borrowed", to_array(status.borrowed, describe_borrowed)},
+      {"free_bytes", snapshot.placement.free_bytes},
+      {"moves", to_array(snapshot.placement.moves, describe_move)},
+      {"moved_shards", to_array(snapshot.placement.shards, describe_moved_shard)},
       {"losses", to_array(status.losses, describe_loss)},
   });
 }

@@ -44,6 +44,7 @@ class CommandLine {
     add_cluster_command();
     add_view_commands();
     add_control_commands();
+    add_move_commands();
   }
 
   int run_command(int argc, char** argv) {
@@ -235,6 +236,39 @@ class CommandLine {
     forget.add_option("NODE", forgotten_node_, "The server's name")->required();
   }
 
+  void add_move_commands() {
+    static constexpr Duration kMoveTimeout = std::chrono::hours(1);
+    CLI::App& move = add_signed_command("move", "Move a tenant with its items to another server", [this] {
+      move_.timeout = timeout_.value_or(kMoveTimeout);
+      return run_move(client_, move_);
+    });
+    move.add_option("TENANT", move_.tenant, "The tenant's name")->required();
+    move.add_option("--to", move_.destination, "The destination")->type_name("NODE")->required();
+    move.add_option("--from,--node", client_.node, "The source, if the tenant has several shards")
+        ->type_name("NODE");
+    move.add_option("--shard", move_.shard, "The shard, as `memtide endpoints` names it")->type_name("NAME");
+    add_parsed_option(
+        move, "--listen", "HOST:PORT", move_.listen, parse_host_port,
+        "The tenant's new address (default: its port at the destination, or the next free one)");
+    CLI::App& evacuate =
+        add_signed_command("evacuate", "Move all tenants off a server, and drain it", [this] {
+          evacuate_.move_timeout = timeout_.value_or(kMoveTimeout);
+          return run_evacuate(client_, evacuate_);
+        });
+    evacuate.add_option("NODE", evacuate_.node, "The server's name")->required();
+    evacuate.add_flag("--dry-run", evacuate_.is_dry_run, "Only say where each tenant would go");
+    CLI::App& endpoints =
+        add_client_command("endpoints", "Show the current address of each shard", seconds(5),
+                           [this] { return run_endpoints(client_, endpoints_); });
+    endpoints.add_option("TENANT", endpoints_.tenant, "Only this tenant");
+    endpoints.add_option("--format", endpoints_.format, "Print a proxy's pools")
+        ->check(CLI::IsMember({"twemproxy", "mcrouter"}))
+        ->excludes("--json");
+    add_control_command("stop-forwarding", "Close a server's old addresses of tenants that have moved",
+                        [this] { return run_stop_forwarding(client_, move_.tenant); })
+        .add_option("TENANT", move_.tenant, "Only this tenant");
+  }
+
   CLI::App app_{"A memcached-compatible cache fleet whose tenants borrow idle memory from other servers.",
                 "memtide"};
   std::function<int()> selected_action_;
@@ -251,6 +285,9 @@ class CommandLine {
   HotKeysOptions hotkeys_;
   DrainOptions drain_;
   ReserveOptions reserve_;
+  MoveOptions move_;
+  EvacuateOptions evacuate_;
+  EndpointsOptions endpoints_;
   bool is_dry_run_ = false;
   bool is_reload_forced_ = false;
   bool is_fleet_wide_ = false;

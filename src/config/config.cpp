@@ -10,7 +10,13 @@ namespace memtide {
 
 Result<std::string> ConfigFiles::read_text(const std::filesystem::path& path, uint64_t max_bytes) {
   if (const auto entry = texts.find(path); entry != texts.end()) return entry->second;
+  if (!reads_disk) return make_error("{} is missing", path.string());
   return read_file(path, max_bytes).map([&](std::string text) { return texts[path] = std::move(text); });
+}
+
+const TenantConfig* Config::find_tenant(std::string_view name) const {
+  const auto tenant = std::ranges::find(tenants, name, &TenantConfig::name);
+  return tenant == tenants.end() ? nullptr : &*tenant;
 }
 
 uint32_t Config::to_pages(uint64_t bytes) const {

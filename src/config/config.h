@@ -88,6 +88,8 @@ struct TlsConfig {
 
 struct TenantConfig {
   std::string name;
+  std::string shard;       // Stays the same across moves. If it is empty, it is the server's name.
+  bool is_moving = false;  // No key: the tenant has its pages for a move, and serves no client.
   HostPort listen;
   std::optional<TlsConfig> tls;  // For `listen`.
   std::filesystem::path unix_socket;
@@ -126,6 +128,7 @@ struct ConfigFiles {
   bool operator==(const ConfigFiles& /*other*/) const { return true; }
 
   std::map<std::string, std::string> texts;  // By path.
+  bool reads_disk = true;
 };
 
 struct Config {
@@ -136,6 +139,11 @@ struct Config {
   uint64_t max_metadata_bytes = INT64_MAX / 2;
   ConfigFiles files;
 
+  const std::string& get_shard(const TenantConfig& tenant) const {
+    return tenant.shard.empty() ? node.name : tenant.shard;
+  }
+  // Null if there is none.
+  const TenantConfig* find_tenant(std::string_view name) const;
   // Rounds down, and saturates.
   uint32_t to_pages(uint64_t bytes) const;
   // The sum of the tenants' sizes.
@@ -153,6 +161,23 @@ Result<Config> load_node_config(const std::filesystem::path& path);
 
 // Like load_config, on `text`. `path` appears in errors, and relative paths start from its directory.
 Result<Config> parse_config(std::string_view text, const std::filesystem::path& path);
+
+// One tenant's configuration, as it moves between servers.
+struct TenantTexts {
+  void visit_state(auto& visit) { visit(table, files); }
+  bool operator==(const TenantTexts&) const = default;
+
+  std::string table;                         // A [[tenant]] table.
+  std::map<std::string, std::string> files;  // Its passwords and certificates, by the names in `table`.
+};
+
+// Omits `unix_socket` and `warm_from`, which belong to one server.
+TenantTexts format_tenant(TenantConfig tenant);
+// Validates the tenant by itself, as load_config would. Reads no file.
+Result<TenantConfig> parse_tenant(const TenantTexts& texts, uint32_t page_bytes);
+
+// True if one connection could reach either address, as far as that shows without resolving names.
+bool do_addresses_overlap(const HostPort& left, const HostPort& right);
 
 // Returns TOML for `config`. Secrets appear only as the paths of their files.
 std::string format_config(const Config& config);

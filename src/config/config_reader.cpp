@@ -88,9 +88,19 @@ class ConfigReader {
     if (is_node_only && !file_.get_error()) return std::move(config_);
     read_trading(root.get_table("trading"));
     for (const toml::table* table : root.get_tables("tenant")) read_tenant(*table);
-    if (config_.tenants.empty()) root.report_error("tenant", "at least one [[tenant]] table is required");
+    if (config_.tenants.empty() && !root.has_key("node"))
+      root.report_error("tenant", "a [node] table or at least one [[tenant]] table is required");
     if (const auto& error = file_.get_error()) return tl::unexpected(*error);
     return std::move(config_);
+  }
+
+  Result<TenantConfig> read_only_tenant(uint32_t page_bytes) {
+    config_.node.page_bytes = page_bytes;
+    TableReader root(file_, file_.get_root(), "the top level", {"tenant"});
+    for (const toml::table* table : root.get_tables("tenant")) read_tenant(*table);
+    if (config_.tenants.size() != 1) root.report_error("tenant", "expected one [[tenant]] table");
+    if (const auto& error = file_.get_error()) return tl::unexpected(*error);
+    return std::move(config_.tenants.front());
   }
 
  private:
@@ -175,6 +185,7 @@ class ConfigReader {
   void read_tenant(const toml::table& table) {
     TableReader reader(file_, table, "[[tenant]]",
                        {"name",
+                        "shard",
                         "listen",
                         "size",
                         "floor",
@@ -204,6 +215,7 @@ class ConfigReader {
     reader.require_keys({"name", "listen", "size"});
     TenantConfig& tenant = config_.tenants.emplace_back();
     reader.read_value("name", tenant.name, parse_name);
+    reader.read_value("shard", tenant.shard, parse_name);
     if (const auto [first, is_new] = tenant_lines_.emplace(tenant.name, reader.get_line("name")); !is_new) {
       reader.report_error("name", R"(duplicate tenant name "{}": line {} already has it)", tenant.name,
                           first->second);
@@ -372,6 +384,15 @@ Result<bool> parse_replicas(const std::string& text) { return parse_auto_or_off(
 
 Result<Config> parse_config(std::string_view text, const std::filesystem::path& path) {
   return ConfigReader(text, path).read_config();
+}
+
+Result<TenantConfig> parse_tenant(const TenantTexts& texts, uint32_t page_bytes) {
+  return ConfigReader(texts.table, "the moved settings", {.texts = texts.files, .reads_disk = false})
+      .read_only_tenant(page_bytes);
+}
+
+bool do_addresses_overlap(const HostPort& left, const HostPort& right) {
+  return left.port == right.port && do_hosts_overlap(left.host, right.host);
 }
 
 Result<Config> load_node_config(const std::filesystem::path& path) {

@@ -1,5 +1,6 @@
 // Writes a Config as TOML, and the differences between two.
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <toml++/toml.h>
 
 #include <map>
@@ -79,6 +80,7 @@ toml::table to_table(const TenantConfig& tenant) {
                     {"replicas", tenant.uses_replicas ? "auto" : "off"},
                     {"max_connections", tenant.max_connections},
                     {"max_buffered", format_exact_size(tenant.max_buffered_bytes)}};
+  if (!tenant.shard.empty()) table.insert("shard", tenant.shard);
   if (tenant.max_remote_bytes) table.insert("max_remote", format_exact_size(*tenant.max_remote_bytes));
   if (tenant.idle_timeout) table.insert("idle_timeout", format_exact_duration(*tenant.idle_timeout));
   if (tenant.idle_age) table.insert("idle_age", format_exact_duration(*tenant.idle_age));
@@ -169,6 +171,31 @@ std::vector<std::string> describe_changes(const Config& current, const Config& n
     }
   }
   return changes;
+}
+
+TenantTexts format_tenant(TenantConfig tenant) {
+  TenantTexts texts;
+  const auto add_file = [&](std::filesystem::path& path, const std::string& name, const std::string& text) {
+    if (text.empty()) return;
+    path = "/(moved)/" + name;
+    texts.files[path] = text;
+  };
+  std::string passwords;
+  for (const auto& [username, password] : tenant.credentials)
+    passwords += fmt::format("{}:{}\n", username, password);
+  add_file(tenant.password_file, "passwords", passwords);
+  if (std::optional<TlsConfig>& tls = tenant.tls) {
+    add_file(tls->certificate_file, "certificate", tls->certificate_chain);
+    add_file(tls->key_file, "key", tls->private_key);
+    add_file(tls->client_ca_file, "authorities", tls->client_authorities);
+  }
+  tenant.unix_socket.clear();
+  tenant.warm_from.reset();
+  std::ostringstream text;
+  text << "[[tenant]]\n"
+       << toml::toml_formatter(to_table(tenant), toml::format_flags::allow_unicode_strings) << '\n';
+  texts.table = absl::StrReplaceAll(text.str(), {{"${", "$${"}});
+  return texts;
 }
 
 std::string format_config(const Config& config) {

@@ -186,6 +186,17 @@ Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t
   return config;
 }
 
+uint64_t get_free_pool_bytes(const Config& config, const MemoryLimits& limits, uint64_t reserved_pool_bytes,
+                             uint64_t used_metadata_bytes) {
+  constexpr uint64_t kMachineBytesPerSystemByte = 10;
+  const uint64_t limit_bytes = std::min(
+      limits.machine_bytes - (limits.machine_bytes / kMachineBytesPerSystemByte), limits.cgroup_bytes);
+  const uint64_t spare_bytes =
+      subtract_saturating(limit_bytes, get_needed_bytes(config) + used_metadata_bytes + kMinBufferedBytes);
+  return std::min(spare_bytes - (spare_bytes / kPoolBytesPerOverheadByte),
+                  subtract_saturating(reserved_pool_bytes, config.get_pool_bytes()));
+}
+
 uint64_t get_max_pool_bytes(const Config& config, const MemoryLimits& limits) {
   const uint64_t pool_bytes = config.get_pool_bytes();
   uint64_t training_bytes = 0;

@@ -35,6 +35,11 @@ uint64_t get_training_bytes(const TenantConfig& tenant);
 Result<Config> fit_to_memory(Config config, const MemoryLimits& limits, uint64_t reserved_pool_bytes = 0,
                              uint64_t used_metadata_bytes = 0);
 
+// The largest tenant that a running server can receive without lowering any max_buffered. A tenth of the
+// machine's memory stays for the system.
+uint64_t get_free_pool_bytes(const Config& config, const MemoryLimits& limits, uint64_t reserved_pool_bytes,
+                             uint64_t used_metadata_bytes);
+
 // The size up to which a reload can grow the pool, for which the server reserves address space. At least the
 // pool.
 uint64_t get_max_pool_bytes(const Config& config, const MemoryLimits& limits);

@@ -36,6 +36,9 @@ class Frontend {
   // be negative.
   Result<> check_free_descriptors(int count) const;
   void take_descriptors(int count);
+  // Counts the descriptors of forwarded connections among the clients', unless they exceed four fifths of
+  // those. A negative `count` always succeeds.
+  bool try_open_descriptors(int count);
 
  private:
   struct Parts;

@@ -8,6 +8,13 @@ memtide_add_library(server
     move/arriving_cache.cpp
     move/departing_cache.cpp
     move/move_service.cpp
+    placement/forwarding_service.cpp
+    placement/held_clients.cpp
+    placement/peer_exchange.cpp
+    placement/placement_manager.cpp
+    placement/placement_records.cpp
+    placement/shard_directory.cpp
+    placement/tenant_offer.cpp
     run_server.cpp
     running_tenant.cpp
     saved_state.cpp
@@ -18,5 +25,8 @@ memtide_add_library(server
     upgrade/handover_check.cpp
     upgrade/suspension.cpp
     upgrade/upgrader.cpp
-  DEPENDS memtide_admin memtide_frontend memtide_migration_move memtide_migration_warming memtide_server_control memtide_transport)
+  DEPENDS memtide_admin memtide_frontend memtide_frontend_forwarding memtide_migration_move memtide_migration_warming
+          memtide_server_control memtide_transport)
 target_compile_definitions(memtide_server PRIVATE MEMTIDE_VERSION="${PROJECT_VERSION}")
+# GCC 12 reports this for Asio's coroutine frames when it inlines their operator new, but not their operator delete.
+target_compile_options(memtide_server PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-mismatched-new-delete>)

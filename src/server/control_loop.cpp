@@ -118,12 +118,15 @@ ControlLoop::~ControlLoop() {
   loop_.stop();
 }
 
-Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode) {
+Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
+                                    const ListeningSockets& spare_sockets) {
+  TenantSockets open_sockets = sockets_;
+  open_sockets[""] = spare_sockets;  // No tenant has that name.
   // Everything that can fail comes before the first change.
   Result<> result = run_task([&](const Context&) {
                       return check_config(*next);
                     }).and_then([&] {
-                        return open_tenant_sockets(*next, sockets_, mode);
+                        return open_tenant_sockets(*next, open_sockets, mode);
                       }).and_then([&](TenantSockets sockets) {
     const int added_count = count_descriptors(sockets) - count_descriptors(sockets_);
     const auto prepare_warming = [&] {
@@ -137,8 +140,19 @@ Result<> ControlLoop::reload_config(const std::shared_ptr<const Config>& next, R
       sockets_ = std::move(sockets);
     });
   });
+  open_sockets.clear();
   make_ports_exclusive(sockets_);
   return result;
+}
+
+Result<Config> ControlLoop::fit_config(Config config) const {
+  return fit_to_memory(std::move(config), read_memory_limits(), get_reserved_pool_bytes(),
+                       get_used_metadata_bytes());
+}
+
+uint64_t ControlLoop::get_free_pool_bytes(const Config& config) const {
+  return memtide::get_free_pool_bytes(config, read_memory_limits(), get_reserved_pool_bytes(),
+                                      get_used_metadata_bytes());
 }
 
 Result<std::unique_ptr<Suspension>> ControlLoop::suspend_server() {
@@ -235,7 +249,7 @@ Result<> ControlLoop::start_empty_tenants(const SavedState& state) {
 }
 
 Result<> ControlLoop::restore_tenants(const Handover& handover) {
-  return open_frontend(handover.envelope.count_connections())
+  return open_frontend(handover.envelope.count_client_descriptors())
       .and_then([&] { return control_plane_.restore_state(handover.parts); })
       .and_then([&] { return check_config(*config_); })
       .and_then([&] { return tenants_->restore_endpoints(*config_, handover.envelope.endpoints); });

@@ -53,7 +53,11 @@ class ControlLoop final : private ControlPlane::Host {
   ControlLoop& operator=(const ControlLoop&) = delete;
 
   // Applies all of `next`, which has passed check_reloadable, or changes nothing. Calls must not overlap.
-  Result<> reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode);
+  // A tenant with the address of one of `spare_sockets` takes that socket.
+  Result<> reload_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
+                         const ListeningSockets& spare_sockets = {});
+  // Must not overlap with a reload.
+  const ListeningSockets& get_sockets(const std::string& tenant) const { return sockets_.at(tenant); }
 
   // Must not overlap with a reload. See Suspension::start.
   Result<std::unique_ptr<Suspension>> suspend_server();
@@ -65,15 +69,9 @@ class ControlLoop final : private ControlPlane::Host {
 
   const WarmingService& get_warming() const { return *warming_; }
 
-  // The size up to which the pool can grow.
-  uint64_t get_reserved_pool_bytes() const {
-    return uint64_t{arena_.get_max_page_count()} * arena_.get_page_bytes();
-  }
-
-  // At most the budget, so that an overdraft cannot make the reload of an unchanged file fail.
-  uint64_t get_used_metadata_bytes() const {
-    return std::min(metadata_budget_->used_bytes.load(), metadata_budget_->max_bytes.load());
-  }
+  // See fit_to_memory and get_free_pool_bytes.
+  Result<Config> fit_config(Config config) const;
+  uint64_t get_free_pool_bytes(const Config& config) const;
 
   // Returns task(context). The effects that it causes have been carried out by then.
   template <typename Task>
@@ -95,6 +93,14 @@ class ControlLoop final : private ControlPlane::Host {
   // Runs `step` on the control thread, and stops that if it fails.
   Result<> run_start_step(const std::function<Result<>()>& step);
   void run_and_wait(const std::function<void()>& step);
+  // The size up to which the pool can grow.
+  uint64_t get_reserved_pool_bytes() const {
+    return uint64_t{arena_.get_max_page_count()} * arena_.get_page_bytes();
+  }
+  // At most the budget, so that an overdraft cannot make the reload of an unchanged file fail.
+  uint64_t get_used_metadata_bytes() const {
+    return std::min(metadata_budget_->used_bytes.load(), metadata_budget_->max_bytes.load());
+  }
 
   // These two precede start_serving, and can run on any thread. `inherited_count` is that of Frontend.
   Result<> open_frontend(size_t inherited_count);

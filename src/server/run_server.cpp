@@ -82,10 +82,12 @@ int serve_until_stopped(std::unique_ptr<Server> server, const sigset_t& signals,
     if (signal_number == SIGHUP) std::ignore = server->reload_config(ReloadMode::kApply, /*is_forced=*/false);
     if (signal_number == SIGURG) server->record_failed_reload();
     if (signal_number == UpgradeQueue::kSignal) server->run_requested_upgrade(foreign_descriptors);
-    if (signal_number < 0) server->save_files(/*is_stopping=*/false);
+    if (signal_number >= 0) continue;
+    server->save_files(/*is_stopping=*/false);
+    server->update_placement();
   }
   log_event(LogLevel::kInfo, "server_stopping", "signal=SIG{}", sigabbrev_np(signal_number));
-  server->refuse_upgrades();
+  server->start_stopping();
   drain_before_exit(*server, signals);
   server->save_files(/*is_stopping=*/true);
   kill(getpid(), SIGTERM);  // Stays pending, and so ends the name lookups and file reads of reload commands.

@@ -70,13 +70,18 @@ void RunningTenant::replace_warming(const TenantConfig& config, bool is_resumed)
 }
 
 void RunningTenant::release_addresses(const ListeningSockets& next) {
-  if (sockets_ == next) return;
+  if (!endpoint_ || sockets_ == next) return;
   endpoint_->release_addresses(next);
   std::erase_if(sockets_, [&](const auto& socket) { return std::ranges::count(next, socket) == 0; });
 }
 
 void RunningTenant::set_sockets(const ListeningSockets& sockets) {
   if (std::exchange(sockets_, sockets) != sockets) endpoint_->set_sockets(sockets);
+}
+
+std::unique_ptr<TenantEndpoint> RunningTenant::take_endpoint() {
+  set_sockets({});
+  return std::move(endpoint_);
 }
 
 ConnectionCounters RunningTenant::get_connection_counters() const {

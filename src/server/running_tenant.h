@@ -48,8 +48,11 @@ class RunningTenant {
   void release_addresses(const ListeningSockets& next);
   // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
   void set_sockets(const ListeningSockets& sockets);
-  // Requires an open endpoint.
+  bool has_endpoint() const { return endpoint_ != nullptr; }
+  // These two require an open endpoint. The result of the second has no sockets, and must not outlive the
+  // tenant.
   TenantEndpoint& get_endpoint() const { return *endpoint_; }
+  std::unique_ptr<TenantEndpoint> take_endpoint();
   ConnectionCounters get_connection_counters() const;
   LatencyByTier get_latency() const { return endpoint_ ? endpoint_->get_latency() : LatencyByTier(); }
   std::optional<WarmingStatus> get_warming_status() const {

@@ -9,6 +9,8 @@
 #include "config/resource_limits.h"
 #include "migration/handover/program.h"
 #include "server/control_loop.h"
+#include "server/move/move_service.h"
+#include "server/placement/placement_manager.h"
 #include "server/state_store.h"
 #include "server/upgrade/handover_config.h"
 #include "server/upgrade/upgrader.h"
@@ -102,23 +104,38 @@ Result<Config> load_config_until_stopped(const std::filesystem::path& path) {
   return make_error("the server is stopping, and {} or a file that it names is not read yet", path.string());
 }
 
-Server::Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,
-               std::unique_ptr<StateStore> store, std::unique_ptr<ControlLoop> control)
+Server::Server(std::filesystem::path config_path, std::unique_ptr<StateStore> store,
+               std::unique_ptr<ControlLoop> control, std::unique_ptr<PlacementManager> placement)
     : config_path_(std::move(config_path)),
       store_(std::move(store)),
-      config_(std::move(config)),
-      control_(std::move(control)) {}
+      control_(std::move(control)),
+      placement_(std::move(placement)),
+      moves_(std::make_unique<MoveService>(*control_, *placement_,
+                                           placement_->get_config()->trading.lease_term)) {
+  for (const Move& move : placement_->list_undecided_arrivals()) moves_->resolve_arrival(move);
+}
 
 Server::~Server() {
-  upgrades_.close();
+  start_stopping();
   admin_.reset();
+}
+
+void Server::start_stopping() {
+  upgrades_.close();
+  moves_->cancel();
 }
 
 Result<std::unique_ptr<Server>> Server::start(const Config& config,
                                               const std::filesystem::path& config_path) {
-  const Result<Config> fitted = fit_to_memory(config, read_memory_limits());
+  auto initial =
+      call_until_stopped([config, config_path] { return load_initial_placement(config, config_path); });
+  if (!initial) return make_error("the server is stopping, and its placement file is not read yet");
+  const Result<Config> placed = initial->and_then(
+      [&](const InitialPlacement& placement) { return placement.records.override_config(config); });
+  const Result<Config> fitted =
+      placed.and_then([](const Config& unfitted) { return fit_to_memory(unfitted, read_memory_limits()); });
   if (!fitted) return tl::unexpected(fitted.error());
-  log_lowered_buffers(config, *fitted);
+  log_lowered_buffers(*placed, *fitted);
   const auto shared_config = std::make_shared<const Config>(*fitted);
   auto loaded = call_until_stopped([shared_config, config_path] {
     auto store = std::make_unique<StateStore>(*shared_config, config_path);
@@ -130,8 +147,10 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   auto& [store, state, warming] = *loaded;
   Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state, std::move(warming));
   if (!control) return tl::unexpected(control.error());
+  auto placement = std::make_unique<PlacementManager>(**control, shared_config, std::move(**initial),
+                                                      std::vector<SavedForwarder>());
   std::unique_ptr<Server> server(
-      new Server(shared_config, config_path, std::move(store), std::move(*control)));
+      new Server(config_path, std::move(store), std::move(*control), std::move(placement)));
   return server->start_admin({}).map([&] { return std::move(server); });
 }
 
@@ -139,18 +158,26 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
 Result<std::unique_ptr<Server>> Server::resume(const Handover& handover,
                                                const std::filesystem::path& config_path) {
   const Envelope& envelope = handover.envelope;
-  Result<Config> restored = restore_config(envelope, config_path);
+  Result<RestoredConfig> restored = restore_config(envelope, config_path);
   if (!restored) return tl::unexpected(restored.error());
-  const auto config = std::make_shared<const Config>(std::move(*restored));
+  const auto config = std::make_shared<const Config>(std::move(restored->config));
   set_log_level(config->node.log_level);
   Result<std::unique_ptr<ControlLoop>> control =
       ControlLoop::resume(config, handover, std::make_unique<WarmingService>(*config, config_path));
   if (!control) return tl::unexpected(control.error());
+  // The previous program may have failed to write the records.
+  const bool needs_save = !restored->records.empty();
+  auto placement = std::make_unique<PlacementManager>(
+      **control, config,
+      InitialPlacement{get_state_path(*config, config_path, "placement"), std::move(restored->file),
+                       std::move(restored->records), needs_save},
+      envelope.forwarders);
   const Duration pause = Clock::now() - envelope.pause_time;
   auto store = call_until_stopped(
       [config, config_path] { return std::make_unique<StateStore>(*config, config_path); });
   if (!store) return make_error("the server is stopping, and its usage file is not read yet");
-  std::unique_ptr<Server> server(new Server(config, config_path, std::move(*store), std::move(*control)));
+  std::unique_ptr<Server> server(
+      new Server(config_path, std::move(*store), std::move(*control), std::move(placement)));
   server->last_reload_failed_ = envelope.last_reload_failed;
   return server->start_admin(adopt_listeners(envelope.admin_listeners)).map([&] {
     log_event(LogLevel::kInfo, "server_upgraded", "previous_release={:?} pause_seconds={:.3f} connections={}",
@@ -167,8 +194,9 @@ Result<> Server::start_admin(ListeningSockets sockets) {
 
 void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) {
   upgrades_.run_command([&](const UpgradeCommand& command) {
-    const std::scoped_lock lock(reload_mutex_);
+    const std::unique_lock lock = placement_->lock_config();
     const std::shared_ptr<const Config> config = get_config();
+    if (Result<> is_idle = placement_->check_idle(); !is_idle) return is_idle.error();
     // The new program reads that file only after the commit.
     if (Result<> readable = WarmingService(*config, config_path_).get_file().check_readable(*config);
         !readable)
@@ -176,8 +204,10 @@ void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) 
     log_event(LogLevel::kInfo, "upgrade_started", "program={:?}", get_program_path().string());
     Envelope envelope{.last_reload_failed = last_reload_failed_,
                       .command = command,
-                      .foreign_descriptors = foreign_descriptors};
-    if (const Result<Config> next = load_fitted_config();
+                      .foreign_descriptors = foreign_descriptors,
+                      .placements = placement_->format_records()};
+    if (const Result<Config> next =
+            load_config_file().and_then(std::bind_front(&Server::derive_config, this));
         !next || !describe_changes(*config, *next).empty()) {
       envelope.command.warning =
           fmt::format("{} differs from the configuration in force, which stays until `memtide reload`",
@@ -185,12 +215,13 @@ void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) 
     }
     save_files(/*is_stopping=*/true);
     std::ignore = store_->wait_for_state_save();
-    return upgrade_server({*config, config_path_, *control_, *admin_}, std::move(envelope));
+    return upgrade_server({*config, config_path_, *control_, *admin_, placement_->get_forwarding()},
+                          std::move(envelope));
   });
 }
 
 Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
-  const std::scoped_lock lock(reload_mutex_);
+  const std::unique_lock lock = placement_->lock_config();
   const std::shared_ptr<const Config> previous = get_config();
   Result<ReloadReport> report = load_and_apply_config(mode, is_forced);
   if (mode == ReloadMode::kDryRun) return report;
@@ -210,7 +241,7 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
 }
 
 void Server::record_failed_reload() {
-  const std::scoped_lock lock(reload_mutex_);
+  const std::unique_lock lock = placement_->lock_config();
   if (last_reload_failed_) return;
   const Result<ReloadReport> report = load_and_apply_config(ReloadMode::kDryRun, /*is_forced=*/false);
   if (report && report->changes.empty()) return;
@@ -221,17 +252,25 @@ void Server::record_failed_reload() {
 }
 
 Result<ReloadReport> Server::load_and_apply_config(ReloadMode mode, bool is_forced) {
-  return load_fitted_config().and_then([&](Config config) {
-    return apply_config(std::make_shared<const Config>(std::move(config)), mode, is_forced);
+  return load_config_file().and_then([&](const Config& file) {
+    return derive_config(file).and_then([&](Config derived) {
+      const auto config = std::make_shared<const Config>(std::move(derived));
+      Result<ReloadReport> report = apply_config(config, mode, is_forced);
+      if (report && mode == ReloadMode::kApply) placement_->adopt_config(file, config);
+      return report;
+    });
   });
 }
 
-Result<Config> Server::load_fitted_config() const {
+Result<Config> Server::derive_config(const Config& file) const {
+  return check_reloadable(*placement_->get_config(), file)
+      .and_then([&] { return placement_->derive_config(file); })
+      .and_then([&](Config config) { return control_->fit_config(std::move(config)); });
+}
+
+Result<Config> Server::load_config_file() const {
   try {
-    return load_config_until_stopped(config_path_).and_then([&](Config config) {
-      return fit_to_memory(std::move(config), read_memory_limits(), control_->get_reserved_pool_bytes(),
-                           control_->get_used_metadata_bytes());
-    });
+    return load_config_until_stopped(config_path_);
   } catch (const std::bad_alloc&) {
     return make_error("out of memory while reading {}", config_path_.string());
   }
@@ -257,16 +296,16 @@ Result<ReloadReport> Server::apply_config(const std::shared_ptr<const Config>& n
           name, cache.usage.item_count);
     }
   }
-  return check_reloadable(*current, *next)
-      .and_then([&] { return is_forced ? Result<>() : keeps_items; })
+  // A truncated file is more likely than a wish to empty the server.
+  if (next->tenants.empty() &&
+      std::ranges::any_of(report.removed_tenants, &ReloadReport::RemovedTenant::item_count))
+    keeps_items =
+        make_error("the file has no tenant, which would empty the server; run `memtide reload --force`");
+  return (is_forced ? Result<>() : keeps_items)
       .and_then([&] { return is_forced ? Result<>() : check_renames(*current, *next, report); })
       .and_then([&] { return control_->reload_config(next, mode); })
       .map([&] {
-        if (mode == ReloadMode::kApply) {
-          set_log_level(next->node.log_level);
-          const std::scoped_lock lock(config_mutex_);
-          config_ = next;
-        }
+        if (mode == ReloadMode::kApply) set_log_level(next->node.log_level);
         return report;
       });
 }
@@ -300,17 +339,25 @@ void Server::save_changed_members(bool must_be_settled) {
   if (std::exchange(saved_digest_, membership.digest) != membership.digest) start_state_save();
 }
 
-std::shared_ptr<const Config> Server::get_config() {
-  const std::scoped_lock lock(config_mutex_);
-  return config_;
+void Server::update_placement() {
+  for (const MoveId id : placement_->run_due_work()) moves_->abandon_arrival(id);
 }
 
+std::shared_ptr<const Config> Server::get_config() { return placement_->get_config(); }
+
 ServerSnapshot Server::get_snapshot() {
-  return control_->run_task([this](const Context& context) {
+  PlacementSnapshot placement = placement_->get_snapshot();
+  placement.free_bytes = control_->get_free_pool_bytes(*get_config());
+  return control_->run_task([&](const Context& context) {
     ServerSnapshot snapshot{.tracker = context.tracker.get_status(context.now),
                             .counters = get_transport_counters(context.transport),
                             .last_reload_failed = last_reload_failed_,
-                            .process_cpu_time = get_cpu_time(CLOCK_PROCESS_CPUTIME_ID)};
+                            .process_cpu_time = get_cpu_time(CLOCK_PROCESS_CPUTIME_ID),
+                            .placement = std::move(placement)};
+    snapshot.counters.push_back(
+        {"completed_moves", "Tenants that have moved from this server.", completed_move_count_});
+    snapshot.counters.push_back(
+        {"failed_moves", "Moves from this server that have failed.", failed_move_count_});
     for (const auto& [id, tenant] : context.tenants.get_tenants())
       snapshot.caches[tenant->get_name()] = make_cache_snapshot(*tenant, context.now);
     for (const LeaseSnapshot& lease : snapshot.tracker.borrowed) {
@@ -392,6 +439,36 @@ Result<> Server::reserve_pages(const std::string& tenant, uint32_t page_count, D
         log_event(LogLevel::kInfo, "reservation_set", "tenant={:?} pages={} seconds={}", tenant, page_count,
                   to_seconds(duration));
       });
+}
+
+Result<MoveReport> Server::move_tenant(const MoveRequest& request) {
+  std::vector<MemberSnapshot> members = get_members();
+  if (members.front().node.name == request.destination) return make_error("the destination is this server");
+  std::erase_if(members, [&](const MemberSnapshot& member) {
+    return !member.is_member() || member.node.name != request.destination;
+  });
+  if (members.size() != 1)
+    return make_error("{} running servers are named {:?}", members.size(), request.destination);
+  return placement_->start_departure(request.tenant, members.front().node, request.listen)
+      .and_then([&](const Move& move) {
+        const Result<MoveSummary> summary = moves_->move_tenant(move);
+        MoveReport report = placement_->finish_departure(request.tenant);
+        ++(summary ? completed_move_count_ : failed_move_count_);
+        return summary.map([&](const MoveSummary& result) {
+          report.item_count = result.item_count;
+          report.byte_count = result.byte_count;
+          report.copy_time = result.copy_time;
+          report.pause_time = result.pause_time;
+          log_event(LogLevel::kInfo, "tenant_moved",
+                    "tenant={:?} node={:?} listen={} items={} pause_seconds={:.3f}", request.tenant,
+                    request.destination, report.listen, report.item_count, to_seconds(report.pause_time));
+          return report;
+        });
+      });
+}
+
+Result<std::vector<std::string>> Server::stop_forwarding(const std::string& tenant) {
+  return placement_->stop_forwarding(tenant);
 }
 
 Result<> Server::forget_server(const std::string& name) {

@@ -21,6 +21,8 @@ namespace memtide {
 Result<Config> load_config_until_stopped(const std::filesystem::path& path);
 
 class ControlLoop;
+class MoveService;
+class PlacementManager;
 class StateStore;
 
 class Server final : public AdminBackend {
@@ -38,6 +40,8 @@ class Server final : public AdminBackend {
   // Starts to save the known servers and the usage history if that is due. Call it about once a second, and
   // last with `is_stopping`.
   void save_files(bool is_stopping);
+  // See PlacementManager::run_due_work. It also ends the wait for a forgotten source of a move.
+  void update_placement();
   // Gives the borrowers `timeout` to move their items. Unlike start_drain, this is not saved.
   void prepare_shutdown(Duration timeout);
   // Whether there is no reason to wait for the borrowers any longer.
@@ -48,8 +52,8 @@ class Server final : public AdminBackend {
   // Call it on the main thread after UpgradeQueue::kSignal. Returns only if there is no command, or it is
   // refused. The next program keeps `foreign_descriptors` open.
   void run_requested_upgrade(const std::vector<int>& foreign_descriptors);
-  // Call it once run_requested_upgrade will not be called again.
-  void refuse_upgrades() { upgrades_.close(); }
+  // Refuses upgrades and moves from now on. Call it once run_requested_upgrade will not be called again.
+  void start_stopping();
 
   std::shared_ptr<const Config> get_config() override;
   ServerSnapshot get_snapshot() override;
@@ -62,6 +66,8 @@ class Server final : public AdminBackend {
   void stop_drain() override;
   Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) override;
   Result<> forget_server(const std::string& name) override;
+  Result<MoveReport> move_tenant(const MoveRequest& request) override;
+  Result<std::vector<std::string>> stop_forwarding(const std::string& tenant) override;
   Result<> save_state() override;
   Result<ReloadReport> reload_config(ReloadMode mode, bool is_forced) override;
   std::string upgrade_program(const UpgradeCommand& command) override {
@@ -69,11 +75,13 @@ class Server final : public AdminBackend {
   }
 
  private:
-  Server(std::shared_ptr<const Config> config, std::filesystem::path config_path,
-         std::unique_ptr<StateStore> store, std::unique_ptr<ControlLoop> control);
+  Server(std::filesystem::path config_path, std::unique_ptr<StateStore> store,
+         std::unique_ptr<ControlLoop> control, std::unique_ptr<PlacementManager> placement);
   Result<> start_admin(ListeningSockets sockets);
   Result<ReloadReport> load_and_apply_config(ReloadMode mode, bool is_forced);
-  Result<Config> load_fitted_config() const;
+  Result<Config> load_config_file() const;
+  // The configuration that `file` would put in force.
+  Result<Config> derive_config(const Config& file) const;
   Result<ReloadReport> apply_config(const std::shared_ptr<const Config>& next, ReloadMode mode,
                                     bool is_forced);
   void start_state_save();
@@ -82,16 +90,17 @@ class Server final : public AdminBackend {
 
   const std::filesystem::path config_path_;
   const std::unique_ptr<StateStore> store_;
-  std::mutex reload_mutex_;
   std::mutex state_mutex_;  // Orders the writes of the state file.
   // Of MembershipStatus::digest. Used by save_changed_members.
   uint32_t previous_digest_ = 0;
   uint32_t saved_digest_ = 0;
-  std::mutex config_mutex_;
-  std::shared_ptr<const Config> config_;
+  std::atomic<uint64_t> completed_move_count_{0};
+  std::atomic<uint64_t> failed_move_count_{0};
   std::atomic<bool> last_reload_failed_{false};
   UpgradeQueue upgrades_;
   std::unique_ptr<ControlLoop> control_;
+  std::unique_ptr<PlacementManager> placement_;
+  std::unique_ptr<MoveService> moves_;
   std::unique_ptr<AdminServer> admin_;  // Calls into `control_`, so it is destroyed first.
 };
 

@@ -56,7 +56,7 @@ RunningTenant* TenantSet::find_tenant(const std::string& name) const {
 Result<> TenantSet::check_sizes(const Config& next) const {
   for (const TenantConfig& tenant : next.tenants) {
     const RunningTenant* running = find_tenant(tenant.name);
-    if (running == nullptr) continue;
+    if (running == nullptr || !running->has_endpoint() || tenant.is_moving) continue;
     if (Result<> resizable = check_resizable(running->get_cache(), tenant, next.node.page_bytes); !resizable)
       return resizable;
   }
@@ -90,6 +90,7 @@ void TenantSet::release_sockets(const TenantSockets& next) const {
 
 void TenantSet::configure_endpoints(const Config& config, const TenantSockets& sockets) const {
   for (const TenantConfig& tenant : config.tenants) {
+    if (tenant.is_moving) continue;
     RunningTenant& running = *find_tenant(tenant.name);
     running.apply_endpoint_config(tenant);
     running.set_sockets(sockets.at(tenant.name));

@@ -20,6 +20,8 @@ class CheckingBackend final : public AdminBackend {
   uint32_t recall_pages() override { return 0; }
   void stop_drain() override {}
   Result<> forget_server(const std::string& /*name*/) override { return {}; }
+  Result<MoveReport> move_tenant(const MoveRequest& /*request*/) override { return {}; }
+  Result<std::vector<std::string>> stop_forwarding(const std::string& /*tenant*/) override { return {}; }
   Result<> save_state() override { return {}; }
   Result<ReloadReport> reload_config(ReloadMode /*mode*/, bool /*is_forced*/) override { return {}; }
   std::string upgrade_program(const UpgradeCommand& /*command*/) override { return {}; }
@@ -46,6 +48,8 @@ void check_request(const std::string& text) {
   CheckingBackend backend;
   std::ignore = execute_command(backend, "/v1/drain", text);
   std::ignore = execute_command(backend, "/v1/forget", text);
+  std::ignore = execute_command(backend, "/v1/move", text);
+  std::ignore = execute_command(backend, "/v1/stop-forwarding", text);
   std::ignore = execute_command(backend, "/v1/reserve",
                                 R"({"tenant": "a", "size": "1G", "duration": ")" + text + "\"}");
 }

@@ -15,6 +15,7 @@ using nlohmann::json;
 
 constexpr auto kMaxDuration = std::chrono::days(30);
 constexpr std::string_view kReloadPath = "/v1/reload";
+constexpr std::string_view kStopForwardingPath = "/v1/stop-forwarding";
 constexpr std::string_view kCheckReloadPath = "/v1/check-reload";
 
 Result<std::string> get_argument(const json& arguments, const char* name) {
@@ -73,6 +74,35 @@ Result<json> forget_server(AdminBackend& backend, const json& arguments) {
   });
 }
 
+Result<json> move_tenant(AdminBackend& backend, const json& arguments) {
+  const Result<std::string> tenant = get_argument(arguments, "tenant");
+  if (!tenant) return tl::unexpected(tenant.error());
+  const Result<std::string> destination = get_argument(arguments, "to");
+  if (!destination) return tl::unexpected(destination.error());
+  MoveRequest request{.tenant = *tenant, .destination = *destination};
+  if (arguments.contains("listen")) {
+    const Result<HostPort> listen = get_argument(arguments, "listen").and_then(parse_host_port);
+    if (!listen) return tl::unexpected(listen.error());
+    request.listen = *listen;
+  }
+  return backend.move_tenant(request).map([&](const MoveReport& report) {
+    return json{{"tenant", *tenant},
+                {"shard", report.shard},
+                {"to", *destination},
+                {"listen", report.listen},
+                {"item_count", report.item_count},
+                {"copied_bytes", report.byte_count},
+                {"copy_seconds", to_seconds(report.copy_time)},
+                {"pause_seconds", to_seconds(report.pause_time)}};
+  });
+}
+
+Result<json> stop_forwarding(AdminBackend& backend, const json& arguments) {
+  return (arguments.contains("tenant") ? get_argument(arguments, "tenant") : std::string())
+      .and_then([&](const std::string& tenant) { return backend.stop_forwarding(tenant); })
+      .map([](const std::vector<std::string>& addresses) { return json{{"closed_addresses", addresses}}; });
+}
+
 template <ReloadMode Mode>
 Result<json> reload_config(AdminBackend& backend, const json& arguments) {
   const auto force = arguments.find("force");
@@ -100,6 +130,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"/v1/undrain", stop_drain, true},
     {"/v1/reserve", reserve_pages, true},
     {"/v1/forget", forget_server, true},
+    {kMovePath, move_tenant},
+    {kStopForwardingPath, stop_forwarding},
     {kReloadPath, reload_config<ReloadMode::kApply>},
     {kCheckReloadPath, reload_config<ReloadMode::kDryRun>},
 });
@@ -110,7 +142,9 @@ bool is_command_path(std::string_view path) {
   return std::ranges::count(kCommands, path, &Command::path) > 0;
 }
 
-bool is_reload_path(std::string_view path) { return path == kReloadPath || path == kCheckReloadPath; }
+bool is_reload_path(std::string_view path) {
+  return path == kReloadPath || path == kCheckReloadPath || path == kStopForwardingPath;
+}
 
 Result<std::string> execute_command(AdminBackend& backend, std::string_view path, std::string_view body) {
   const Command& command = *std::ranges::find(kCommands, path, &Command::path);

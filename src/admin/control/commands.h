@@ -9,6 +9,8 @@
 
 namespace memtide {
 
+inline constexpr std::string_view kMovePath = "/v1/move";
+
 bool is_command_path(std::string_view path);
 bool is_reload_path(std::string_view path);
 

@@ -112,6 +112,12 @@ bool is_loopback(std::string_view host) {
   return address ? is_loopback(*address) : host == "localhost";
 }
 
+bool is_same_machine(const std::string& left_address, const std::string& right_address) {
+  const std::string left = parse_host_port(left_address).value_or(HostPort()).host;
+  const std::string right = parse_host_port(right_address).value_or(HostPort()).host;
+  return left == right || (is_loopback(left) && is_loopback(right));
+}
+
 bool is_wildcard(std::string_view host) {
   const std::optional<IpAddress> address = parse_ip_address(host);
   return address == IpAddress{} || address == kIpv4Prefix;

@@ -45,6 +45,9 @@ bool is_loopback(std::string_view host);
 // True for "0.0.0.0" and "::".
 bool is_wildcard(std::string_view host);
 
+// True if two addresses of the form "host:port" have one host, or both a loopback one.
+bool is_same_machine(const std::string& left_address, const std::string& right_address);
+
 // A CIDR block.
 struct Network {
   IpAddress address{};

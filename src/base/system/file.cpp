@@ -57,4 +57,17 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
       });
 }
 
+// replace_file keeps the mode of its temporary file.
+Result<> replace_secret_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::string temporary_path = path.string() + ".new";
+  std::error_code ignored;  // Opening the file reports the cause.
+  std::filesystem::create_directories(path.parent_path(), ignored);
+  unlink(temporary_path.c_str());
+  const int descriptor =
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor < 0) return make_error("cannot write {}: {}", temporary_path, describe_errno());
+  close(descriptor);
+  return replace_file(path, contents);
+}
+
 }  // namespace memtide

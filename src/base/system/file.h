@@ -19,4 +19,7 @@ Result<> write_file(const std::filesystem::path& path, std::string_view contents
 // Like write_file, but atomic and durable: after a crash the file has its old or its new contents.
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents);
 
+// Like replace_file, but only this user can ever read the contents.
+Result<> replace_secret_file(const std::filesystem::path& path, std::string_view contents);
+
 }  // namespace memtide

@@ -67,6 +67,25 @@ struct ReserveOptions {
   bool waits = false;
 };
 
+struct MoveOptions {
+  std::string tenant;
+  std::string shard;  // Empty selects any.
+  std::string destination;
+  std::optional<HostPort> listen;
+  Duration timeout{};  // Of the move itself.
+};
+
+struct EvacuateOptions {
+  std::string node;
+  bool is_dry_run = false;
+  Duration move_timeout{};
+};
+
+struct EndpointsOptions {
+  std::string tenant;  // Empty selects all.
+  std::string format;  // "twemproxy", "mcrouter" or empty.
+};
+
 struct ReportOptions {
   Duration since = std::chrono::days(7);
   bool prints_csv = false;
@@ -93,10 +112,15 @@ int run_top(const ClientOptions& client, const ViewOptions& view, const TopOptio
 int run_audit(const ClientOptions& client, Duration settle_timeout);
 int run_report(const ClientOptions& client, const ReportOptions& options);
 int run_hotkeys(const ClientOptions& client, const HotKeysOptions& options);
+int run_endpoints(const ClientOptions& client, const EndpointsOptions& options);
 int run_recall(const ClientOptions& client);
 int run_drain(const ClientOptions& client, const DrainOptions& options);
 int run_reserve(const ClientOptions& client, const ReserveOptions& options);
 int run_forget(const ClientOptions& client, const std::string& node);
+int run_move(const ClientOptions& client, const MoveOptions& options);
+int run_evacuate(const ClientOptions& client, const EvacuateOptions& options);
+// An empty `tenant` selects all.
+int run_stop_forwarding(const ClientOptions& client, const std::string& tenant);
 int run_upgrade(const ClientOptions& client, bool is_fleet_wide);
 int run_reload(const ClientOptions& client, bool is_dry_run, bool is_forced);
 

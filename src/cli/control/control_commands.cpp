@@ -12,14 +12,13 @@
 #include "cli/common/commands.h"
 #include "cli/common/output.h"
 #include "cli/common/server_requests.h"
-#include "cli/control/borrower_losses.h"
+#include "cli/control/drain_steps.h"
 
 namespace memtide {
 namespace {
 
 using nlohmann::json;
 
-constexpr auto kDrainPollInterval = std::chrono::milliseconds(250);
 // A recall does not wait longer for the counters of a borrower that is paused.
 constexpr Duration kImmediateStatusTimeout = std::chrono::seconds(1);
 // Above the longest lease_term, which is a reload's notice, and below systemd's timeout.
@@ -53,10 +52,6 @@ Result<> check_reloaded_file(const ClientOptions& client, const NodeIdentity& se
                       client.config_node, escape_control_characters(path.string()),
                       client.config_path.string());
   });
-}
-
-std::string format_page_field(const json& document, const char* key) {
-  return format_size(document.at(key).get<uint64_t>() * document.at("page_bytes").get<uint64_t>());
 }
 
 // Prints `result` as JSON, or else as the text that `describe` returns for it.
@@ -95,29 +90,16 @@ BorrowerLosses watch_borrowers(const ClientOptions& client, const Target& target
           is_immediate ? std::min(client.http.timeout, kImmediateStatusTimeout) : client.http.timeout};
 }
 
-// Adds the counts of lost items to `result`. Returns a clause about them, which is empty if none was lost.
-std::string record_losses(BorrowerLosses& losses, json& result) {
-  const LostItems items = losses.count_lost_items();
-  result["lost_items"] = items.get_total();
-  if (items.get_total() > 0) {
-    result["lost_items_by_cause"] = {{"recalled", items.recalled_count},
-                                     {"evicted", items.evicted_count},
-                                     {"lender_lost", items.lender_lost_count}};
-  }
-  const std::string amount = items.get_total() > 0 ? items.describe_causes() : "0 items";
-  if (losses.is_complete()) return items.get_total() == 0 ? "" : ", and its borrowers lost " + amount;
-  result["is_loss_count_incomplete"] = true;
-  return ", and the borrowers that report their losses lost " + amount;
-}
-
 // Adds the items of the server's own tenants to `result`, if there are any. Returns a clause about them.
 std::string record_own_items(const json& status, json& result) {
   uint64_t item_count = 0;
   for (const json& tenant : status.at("tenants")) item_count += tenant.value("item_count", uint64_t{0});
   if (item_count == 0) return "";
   result["own_items"] = item_count;
-  return fmt::format(". A restart will lose the {} items of its own tenants, which `memtide upgrade` keeps",
-                     item_count);
+  return fmt::format(
+      ". A restart will lose the {} items of its own tenants, which `memtide upgrade` keeps and `memtide "
+      "evacuate` moves",
+      item_count);
 }
 
 // Returns the exit code of a drain that must not start, or kExitSuccess.
@@ -133,27 +115,6 @@ int check_drain(const ClientOptions& client, const Target& target) {
           "the drain would lose items: the borrowers need {} elsewhere, and {} is idle within their reach. "
           "Nothing has changed; add memory, or pass --force",
           format_size(forecast.needed_bytes), format_size(forecast.idle_bytes)));
-}
-
-// Returns the exit code.
-int wait_until_drained(const ClientOptions& client, const NodeIdentity& server, BorrowerLosses& losses) {
-  for (uint64_t previous_percent = UINT64_MAX;; std::this_thread::sleep_for(kDrainPollInterval)) {
-    const Result<json> status = fetch_status(client, server);
-    if (!status) return report_error(kExitNoResult, "cannot follow the drain: " + status.error());
-    if (status->at("draining") != true) {
-      json result{{"node", server.name}, {"draining", false}, {"lent_pages", status->at("lent_pages")}};
-      const std::string loss_clause = record_losses(losses, result);
-      if (client.prints_json) print_text(serialize_json(result) + '\n');
-      return report_error(kExitFailure, "the drain was undone" + loss_clause);
-    }
-    const uint64_t lent_pages = status->at("lent_pages");
-    if (lent_pages == 0) return kExitSuccess;
-    const uint64_t percent =
-        100 - 100 * lent_pages / std::max(lent_pages, status->at("drain_initial_pages").get<uint64_t>());
-    if (std::exchange(previous_percent, percent) == percent || client.prints_json) continue;
-    print_progress(server, fmt::format("draining: {}% returned, {} still lent", percent,
-                                       format_page_field(*status, "lent_pages")));
-  }
 }
 
 // Waits for the lent pages that a reload takes back. Returns true if it has taken any.

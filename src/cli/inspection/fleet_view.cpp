@@ -84,6 +84,28 @@ std::string describe_warming(const FleetStatus& fleet) {
                      format_count(totals["source_items"]), format_count(totals["foreign_writes"]));
 }
 
+std::string describe_moves(const FleetStatus& fleet, size_t max_line_count) {
+  std::set<std::string> moves;  // Both sides report a move.
+  std::vector<std::string> lines;
+  for (const auto& [node, status] : fleet.servers) {
+    for (const json& move : status.value("moves", json::array())) {
+      moves.insert(fmt::format("moving: tenant {} from {} to {}", move.value("tenant", ""),
+                               move.value("from", ""), move.value("to", "")));
+    }
+    for (const json& shard : status.value("moved_shards", json::array())) {
+      if (const json address = shard.value("forwarded_from", json()); address.is_string())
+        lines.push_back(fmt::format("forwarding: tenant {} from {} at {} to {}, with {} connections",
+                                    shard.value("tenant", ""), node.name, address.get<std::string>(),
+                                    shard.value("node", ""), shard.value("forwarded_connections", 0)));
+    }
+  }
+  lines.insert(lines.begin(), moves.begin(), moves.end());
+  lines.resize(std::min(lines.size(), max_line_count));
+  std::string text;
+  for (const std::string& line : lines) text += escape_control_characters(line) + '\n';
+  return text;
+}
+
 std::string format_summary(const FleetStatus& fleet) {
   std::map<std::string, double> totals;
   std::set<json> tenant_names;
@@ -209,7 +231,8 @@ std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& optio
   }
 
   size_t line_budget = std::max(max_line_count, kFixedLineCount + 4) - kFixedLineCount;
-  const std::string faults = describe_warming(fleet) + describe_fleet_faults(fleet, line_budget / 4);
+  const std::string faults = describe_warming(fleet) + describe_moves(fleet, line_budget / 8) +
+                             describe_fleet_faults(fleet, line_budget / 4);
   line_budget -= std::ranges::count(faults, '\n');
   const size_t server_row_count = std::min(server_rows.size(), line_budget / 3);
   const TextRow server_titles = {"SERVER", "ZONE",     "TRADING", "POOL", "IDLE",

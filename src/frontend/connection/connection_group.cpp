@@ -117,6 +117,7 @@ void ConnectionGroup::run_level(size_t level, TimePoint& now, Duration duration)
 
 void ConnectionGroup::set_held(bool is_held) {
   is_held_ = is_held;
+  is_frozen_ &= is_held;
   const TimePoint now = Clock::now();
   for (Entry& entry : entries_) {
     entry.connection.set_held(is_held);
@@ -150,7 +151,8 @@ void ConnectionGroup::save_connections(std::vector<SavedConnection>& saved) cons
 
 void ConnectionGroup::restore_connection(std::unique_ptr<Stream> stream, const SavedConnection& saved) {
   std::list<Entry> added;
-  if (!added.emplace_back(*this, std::move(stream)).connection.restore_state(saved))
+  Connection& connection = added.emplace_back(*this, std::move(stream)).connection;
+  if (!connection.restore_state(saved) || connection.is_excluded())
     return context_.get_counters().evicted_connections.add(1);
   attach_connection(added);
 }
@@ -190,6 +192,8 @@ void ConnectionGroup::handle_read_change() {
 }
 
 void ConnectionGroup::run_connection(Entry& entry, TimePoint& now, size_t work_bytes) {
+  if (is_frozen_) [[unlikely]]
+    return;  // set_held schedules it again.
   Connection& connection = entry.connection;
   const TimePoint start_time = now;
   bool is_open = true;

@@ -62,6 +62,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void set_held(bool is_held);
   HoldStatus poll_hold();
   void close_idle_tls_connections();
+  void freeze_connections() { is_frozen_ = true; }
   void save_connections(std::vector<SavedConnection>& saved) const;
   void restore_connection(std::unique_ptr<Stream> stream, const SavedConnection& saved);
 
@@ -110,6 +111,7 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   boost::asio::steady_timer timer_;
   bool is_timer_armed_ = false;
   bool is_held_ = false;
+  bool is_frozen_ = false;
   std::function<void()> on_closed_;
 };
 

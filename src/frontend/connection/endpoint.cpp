@@ -104,6 +104,10 @@ void Endpoint::close_idle_tls_connections() {
   for (const auto& group : groups_) group->close_idle_tls_connections();
 }
 
+void Endpoint::freeze_connections() {
+  for (const auto& group : groups_) group->freeze_connections();
+}
+
 SavedEndpoint Endpoint::save_connections() const {
   SavedEndpoint saved{.accepted_count = tenant_.accepted_connections.get_value(),
                       .recent_deletes = tenant_.recent_deletes.save_entries(),
@@ -127,6 +131,26 @@ void Endpoint::restore_connections(const SavedEndpoint& saved) {
     if (auto stream = listener_.adopt_connection(saved.connections[index], worker_index))
       groups_[worker_index]->restore_connection(std::move(stream), saved.connections[index]);
   }
+}
+
+void Endpoint::add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) {
+  asio::post(resources_.acceptor_context, [this, descriptor, client = std::move(client),
+                                           greeting = std::move(greeting)] {
+    const auto add_plain_stream = [&](uint32_t worker_index, std::unique_ptr<Stream> stream) {
+      const TimePoint now = Clock::now();
+      SavedConnection saved{
+          .session = client.session, .input = client.input, .arrival_time = now, .activity_time = now};
+      resources_.workers[worker_index]->post_task(
+          [group = groups_[worker_index].get(), stream = std::move(stream),
+           saved = std::move(saved)]() mutable { group->restore_connection(std::move(stream), saved); });
+    };
+    listener_.accept_forwarded_connection(descriptor, client.address, greeting, add_plain_stream);
+  });
+}
+
+void Endpoint::wait_for_forwarded_connections() {
+  run_and_wait(resources_.acceptor_context, [] {});
+  for (const auto& worker : resources_.workers) run_and_wait(*worker, [] {});
 }
 
 void Endpoint::set_warming_port(std::shared_ptr<WarmingPort> port) {

@@ -41,8 +41,11 @@ class Endpoint final : public TenantEndpoint {
   void set_held(bool is_held) override;
   HoldStatus poll_hold() override;
   void close_idle_tls_connections() override;
+  void freeze_connections() override;
   SavedEndpoint save_connections() const override;
   void restore_connections(const SavedEndpoint& saved) override;
+  void add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) override;
+  void wait_for_forwarded_connections() override;
   void set_warming_port(std::shared_ptr<WarmingPort> port) override;
   WorkerExecutor get_executor() const override;
   ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }

@@ -52,7 +52,7 @@ class TenantEndpoint {
   // Accepts connections from these sockets only. No other endpoint may have any of them.
   virtual void set_sockets(const ListeningSockets& sockets) = 0;
 
-  // The next five hand the connections to another program, and require Frontend::pause_threads.
+  // The next six hand the connections to another program or server, and require Frontend::pause_threads.
   //
   // A held endpoint starts no request that it need not finish before save_connections.
   virtual void set_held(bool is_held) = 0;
@@ -60,10 +60,19 @@ class TenantEndpoint {
   virtual HoldStatus poll_hold() = 0;
   // Closes those that are between requests. OpenSSL cannot export a connection.
   virtual void close_idle_tls_connections() = 0;
-  // Requires that poll_hold has found no busy connection in this pause. Omits TLS connections and listeners.
+  // Until set_held(false), a held endpoint then runs no request at all, also if the threads resume.
+  virtual void freeze_connections() = 0;
+  // Requires that poll_hold has found no busy connection in this pause, or before the freeze. Omits TLS
+  // connections and listeners.
   virtual SavedEndpoint save_connections() const = 0;
   // For a new endpoint, which is then held. Give it its sockets before the hold ends.
   virtual void restore_connections(const SavedEndpoint& saved) = 0;
+
+  // Takes a connection from the tenant's old address, sends `greeting` on it, and serves it as that of
+  // `client`. Does not wait.
+  virtual void add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) = 0;
+  // Returns once the workers have those connections.
+  virtual void wait_for_forwarded_connections() = 0;
 
   // Requests that execute after the call pass through `port`, which can be null. See WarmingGate.
   virtual void set_warming_port(std::shared_ptr<WarmingPort> port) = 0;

@@ -16,7 +16,36 @@ namespace {
 // The kernel would otherwise take megabytes for each client that does not read.
 constexpr int kMaxUnsentBytes = 256 * 1024;
 
+IpAddress get_peer_user(int descriptor) {
+  ucred credentials{.uid = static_cast<uid_t>(-1)};
+  socklen_t credentials_bytes = sizeof(credentials);
+  getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &credentials_bytes);
+  return make_user_address(credentials.uid);
+}
+
 }  // namespace
+
+int accept_client(int listening_descriptor, IpAddress& address) {
+  sockaddr_storage storage{};
+  auto* peer = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t peer_bytes = sizeof(storage);
+  const int descriptor = accept4(listening_descriptor, peer, &peer_bytes, SOCK_CLOEXEC);
+  if (descriptor >= 0)
+    address = peer->sa_family == AF_UNIX ? get_peer_user(descriptor) : get_ip_address(*peer);
+  return descriptor;
+}
+
+// These fail on a Unix socket, or after a reset, which the first read then finds.
+void configure_client_socket(int descriptor) {
+  const int is_enabled = 1;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
+  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
+}
+
+void refuse_connection(int descriptor, std::string_view line) {
+  send(descriptor, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  close(descriptor);
+}
 
 void ClientSocket::configure_listener(int listening_descriptor) {
   const int is_enabled = 1;

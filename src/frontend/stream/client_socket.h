@@ -22,6 +22,16 @@ namespace memtide {
 // Returns the wall clock's reading minus Clock's. It changes only when the wall clock is stepped.
 Duration measure_wall_clock_offset();
 
+inline constexpr std::string_view kDeniedAddressLine = "CLIENT_ERROR address is not in the allow list\r\n";
+inline constexpr std::string_view kTooManyConnectionsLine = "ERROR Too many open connections\r\n";
+
+// Returns what accept4 does. The `address` of a Unix socket's client is its user.
+int accept_client(int listening_descriptor, IpAddress& address);
+// Sets the options of an admitted connection.
+void configure_client_socket(int descriptor);
+// Sends `line`, which is informative only, and closes the descriptor.
+void refuse_connection(int descriptor, std::string_view line);
+
 // Owns the descriptor, and counts itself in the tenant's and the process's open connections.
 class ClientSocket {
  public:

@@ -1,8 +1,6 @@
 #include "frontend/stream/listener.h"
 
-#include <netinet/tcp.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <string_view>
@@ -17,19 +15,6 @@ namespace {
 // A tenant may hold this many descriptors for each one that is still free. One tenant can therefore take
 // four fifths of the free descriptors, and a flood always leaves some to the others.
 constexpr uint64_t kHeldPerFreeDescriptor = 4;
-
-IpAddress get_peer_user(int descriptor) {
-  ucred credentials{.uid = static_cast<uid_t>(-1)};
-  socklen_t credentials_bytes = sizeof(credentials);
-  getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &credentials_bytes);
-  return make_user_address(credentials.uid);
-}
-
-// The line is informative only, so a failure to send it is ignored.
-void refuse_connection(int descriptor, std::string_view line) {
-  send(descriptor, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  close(descriptor);
-}
 
 size_t get_tls_state_bytes(const TenantConfig& config) {
   return TlsClientStream::get_state_bytes(config.tls && !config.tls->client_authorities.empty());
@@ -120,23 +105,31 @@ void Listener::remove_acceptors_if(const std::function<bool(Acceptor&)>& predica
 
 boost::system::error_code Listener::accept_connection(int listening_descriptor) {
   if (is_held_) return {EBUSY, boost::system::system_category()};  // The Acceptor tries again later.
-  sockaddr_storage storage{};
-  auto* peer = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t peer_bytes = sizeof(storage);
+  IpAddress address{};
   closes_.start_accept();
-  const int descriptor = accept4(listening_descriptor, peer, &peer_bytes, SOCK_CLOEXEC);
+  const int descriptor = accept_client(listening_descriptor, address);
   const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
-  if (descriptor >= 0)
-    admit_connection(descriptor,
-                     peer->sa_family == AF_UNIX ? get_peer_user(descriptor) : get_ip_address(*peer));
+  if (descriptor >= 0) admit_connection(descriptor, address, callbacks_.add_stream, /*is_forwarded=*/false);
   closes_.finish_accept();
   return {error, boost::system::system_category()};
 }
 
-void Listener::admit_connection(int descriptor, const IpAddress& address) {
+// The forwarder sends requests once it has the greeting, and a round must not miss them.
+void Listener::accept_forwarded_connection(int descriptor, const IpAddress& address,
+                                           std::string_view greeting, const StreamHandler& add_plain_stream) {
+  // A timestamp without a control buffer would truncate each read. See ClientSocket::receive_bytes.
+  if (!is_user_address(address)) ClientSocket::configure_listener(descriptor);
+  closes_.start_accept();
+  send(descriptor, greeting.data(), greeting.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  admit_connection(descriptor, address, add_plain_stream, /*is_forwarded=*/true);
+  closes_.finish_accept();
+}
+
+void Listener::admit_connection(int descriptor, const IpAddress& address,
+                                const StreamHandler& add_plain_stream, bool is_forwarded) {
   if (!policy_->allows_address(address)) {
     tenant_.denied_connections.add(1);
-    refuse_connection(descriptor, "CLIENT_ERROR address is not in the allow list\r\n");
+    refuse_connection(descriptor, kDeniedAddressLine);
     return;
   }
   const uint64_t tenant_count = tenant_.count_open_connections();
@@ -147,29 +140,26 @@ void Listener::admit_connection(int descriptor, const IpAddress& address) {
       tenant_count >= kHeldPerFreeDescriptor * free_count ||
       !closes_.watch_connection({worker_index, descriptor})) {
     tenant_.rejected_connections.add(1);
-    refuse_connection(descriptor, "ERROR Too many open connections\r\n");
+    refuse_connection(descriptor, kTooManyConnectionsLine);
     return;
   }
-  // These fail on a Unix socket, or after a reset, which the worker then finds.
-  const int is_enabled = 1;
-  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
-  setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
+  configure_client_socket(descriptor);
   tenant_.accepted_connections.add(1);
   auto socket = std::make_unique<ClientSocket>(descriptor, address, tenant_.accepted_connections.get_value(),
                                                tenant_.worker_counters[worker_index].connections,
                                                resources_.open_connections);
   if (!policy_->requires_tls(address))
-    return callbacks_.add_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
+    return add_plain_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
   handshaker_.add_stream(
       std::make_unique<TlsClientStream>(std::move(socket), *pacer_,
                                         get_tls_state_bytes(policy_->get_config()), tenant_.tls_state_bytes),
-      std::bind_front(&Listener::add_secured_stream, this, worker_index));
+      std::bind_front(&Listener::add_secured_stream, this, worker_index, is_forwarded));
 }
 
 // A reload may have excluded the client during its handshake.
-void Listener::add_secured_stream(uint32_t worker_index, std::unique_ptr<Stream> stream) {
+void Listener::add_secured_stream(uint32_t worker_index, bool is_forwarded, std::unique_ptr<Stream> stream) {
   if (stream->is_admitted_by(*policy_) &&
-      serves_local_address(sockets_, stream->get_socket().get_descriptor()))
+      (is_forwarded || serves_local_address(sockets_, stream->get_socket().get_descriptor())))
     callbacks_.add_stream(worker_index, std::move(stream));
 }
 

@@ -32,10 +32,12 @@ struct ListenerResources {
 // Outlives its streams.
 class Listener {
  public:
+  // The CloseMonitor watches the stream's socket under `worker_index`.
+  using StreamHandler = std::function<void(uint32_t worker_index, std::unique_ptr<Stream>)>;
+
   struct Callbacks {
     std::function<uint32_t()> select_worker;
-    // The CloseMonitor watches the stream's socket under `worker_index`.
-    std::function<void(uint32_t worker_index, std::unique_ptr<Stream>)> add_stream;
+    StreamHandler add_stream;
   };
 
   Listener(ListenerResources& resources, TenantContext& tenant, CloseMonitor& closes,
@@ -56,14 +58,18 @@ class Listener {
   void set_held(bool is_held) { is_held_ = is_held; }
   // Returns the stream of a connection that another program has accepted, or null after closing it.
   std::unique_ptr<Stream> adopt_connection(const SavedConnection& saved, uint32_t worker_index);
+  // Sends `greeting`, and treats the connection as an accepted one from `address`.
+  void accept_forwarded_connection(int descriptor, const IpAddress& address, std::string_view greeting,
+                                   const StreamHandler& add_plain_stream);
   // No callback follows.
   void stop();
 
  private:
   void remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate);
   boost::system::error_code accept_connection(int listening_descriptor);
-  void admit_connection(int descriptor, const IpAddress& address);
-  void add_secured_stream(uint32_t worker_index, std::unique_ptr<Stream> stream);
+  void admit_connection(int descriptor, const IpAddress& address, const StreamHandler& add_plain_stream,
+                        bool is_forwarded);
+  void add_secured_stream(uint32_t worker_index, bool is_forwarded, std::unique_ptr<Stream> stream);
 
   ListenerResources& resources_;
   TenantContext& tenant_;

@@ -34,7 +34,7 @@ struct Envelope {
   void visit_state(auto& visit) {
     visit(process_id, release, pause_time, unix_clock_offset, config_files, worker_count, last_reload_failed,
           incarnation, max_page_count, arena_descriptor, transport, endpoints, admin_listeners, command,
-          foreign_descriptors);
+          foreign_descriptors, placements, forwarders);
   }
 
   // All that the server owns.
@@ -47,13 +47,31 @@ struct Envelope {
       for (const SavedConnection& connection : endpoint.connections)
         descriptors.push_back(connection.descriptor);
     }
+    for (const SavedForwarder& forwarder : forwarders) {
+      for (const SavedListener& listener : forwarder.listeners) descriptors.push_back(listener.descriptor);
+      for (const SavedRelay& relay : forwarder.relays) {
+        descriptors.push_back(relay.client.descriptor);
+        if (relay.upstream_descriptor >= 0) descriptors.push_back(relay.upstream_descriptor);
+      }
+    }
     return descriptors;
   }
 
   size_t count_connections() const {
     size_t connection_count = 0;
     for (const auto& [tenant, endpoint] : endpoints) connection_count += endpoint.connections.size();
+    for (const SavedForwarder& forwarder : forwarders) connection_count += forwarder.relays.size();
     return connection_count;
+  }
+
+  // Those of the connections.
+  size_t count_client_descriptors() const {
+    size_t descriptor_count = count_connections();
+    for (const SavedForwarder& forwarder : forwarders) {
+      for (const SavedRelay& relay : forwarder.relays)
+        descriptor_count += relay.upstream_descriptor >= 0 ? 1 : 0;
+    }
+    return descriptor_count;
   }
 
   int process_id = 0;  // No other process may serve this state.
@@ -71,6 +89,8 @@ struct Envelope {
   std::vector<SavedListener> admin_listeners;
   UpgradeCommand command;
   std::vector<int> foreign_descriptors;  // Those that the process had at its first start, such as a lock's.
+  std::string placements;  // The records in force, as in their file. Empty if no tenant has ever moved.
+  std::vector<SavedForwarder> forwarders;
 };
 
 }  // namespace memtide

@@ -89,6 +89,11 @@ struct SavedSession {
     visit(decoder, credential, failed_authentication_count, upload, download, idle_time, dump);
   }
 
+  // True if the session has executed a part of the first request of its input.
+  bool is_within_request() const {
+    return upload || download || dump || decoder.key_list.remaining_bytes > 0 || decoder.key_list.is_long;
+  }
+
   SavedDecoder decoder;
   std::optional<std::array<uint8_t, 32>> credential;
   uint8_t failed_authentication_count = 0;
@@ -122,6 +127,32 @@ struct SavedListener {
   int descriptor = -1;
   std::string path;  // These two are of a Unix socket's file.
   uint64_t inode = 0;
+};
+
+// What the old address of a tenant tells the new home of a connection that it forwards.
+struct ForwardedClient {
+  void visit_state(auto& visit) { visit(address, session, input); }
+
+  IpAddress address{};
+  SavedSession session;
+  std::string input;  // Empty unless the session is_within_request.
+};
+
+// A forwarded connection. Its `client.input` and `client.output` precede the bytes in the two sockets.
+struct SavedRelay {
+  void visit_state(auto& visit) { visit(client, upstream_descriptor); }
+
+  SavedConnection client;
+  int upstream_descriptor = -1;  // Negative until the new home has taken the connection.
+};
+
+struct SavedForwarder {
+  void visit_state(auto& visit) { visit(tenant, shard, listeners, relays); }
+
+  std::string tenant;
+  std::string shard;
+  std::vector<SavedListener> listeners;
+  std::vector<SavedRelay> relays;
 };
 
 struct SavedEndpoint {

@@ -66,7 +66,8 @@ TrackerSettings make_tracker_settings(const Config& config) {
                                                         : kUnlimitedPages,
                                 .weight = tenant.weight,
                                 .idle_age = tenant.idle_age.value_or(config.trading.idle_age),
-                                .uses_replicas = tenant.uses_replicas});
+                                .uses_replicas = tenant.uses_replicas,
+                                .is_arriving = tenant.is_moving});
   }
   return settings;
 }

@@ -88,9 +88,9 @@ void run_handover_check(const std::filesystem::path& config_path) {
   try {
     const Result<Handover> handover = read_handover(UniqueDescriptor(ValidatorProcess::kHandoverDescriptor));
     if (!handover) exit_with_result(tl::unexpected(handover.error()));
-    const Result<Config> config = restore_config(handover->envelope, config_path);
-    if (!config) exit_with_result(tl::unexpected(config.error()));
-    check_state(*handover, *config);
+    const Result<RestoredConfig> restored = restore_config(handover->envelope, config_path);
+    if (!restored) exit_with_result(tl::unexpected(restored.error()));
+    check_state(*handover, restored->config);
   } catch (const std::exception& error) {
     exit_with_result(make_error("{}", error.what()));
   }

@@ -10,9 +10,19 @@ namespace {
 constexpr Duration kMaxHoldTime = std::chrono::milliseconds(100);
 // A TLS client that needs longer to finish its request is closed within it.
 constexpr Duration kMaxTlsHoldTime = std::chrono::milliseconds(20);
-constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
+
+Result<bool> poll_held_endpoints(const std::vector<TenantEndpoint*>& endpoints, Duration hold_time) {
+  HoldStatus status;
+  for (TenantEndpoint* endpoint : endpoints) status += endpoint->poll_hold();
+  if (status.busy_count > 0) {
+    if (hold_time < kMaxHoldTime) return false;
+    return make_error("{} client connections have delayed writes", status.busy_count);
+  }
+  for (TenantEndpoint* endpoint : endpoints) endpoint->close_idle_tls_connections();
+  return status.busy_tls_count == 0 || hold_time >= kMaxTlsHoldTime;
+}
 
 Result<std::unique_ptr<Suspension>> Suspension::start(const Components& components) {
   std::unique_ptr<Suspension> suspension(new Suspension(components));
@@ -27,22 +37,16 @@ Suspension::~Suspension() {
 }
 
 Result<> Suspension::hold_connections() {
-  const TenantSet& tenants = components_.tenants;
+  std::vector<TenantEndpoint*> endpoints;
   frontend_pause_ = components_.frontend.pause_threads();
-  tenants.visit_endpoints([](TenantEndpoint& endpoint) { endpoint.set_held(true); });
-  for (Duration delay{};; delay = kPollInterval) {
+  components_.tenants.visit_endpoints(
+      [&](TenantEndpoint& endpoint) { endpoints.emplace_back(&endpoint)->set_held(true); });
+  for (Duration delay{};; delay = kHoldPollInterval) {
     frontend_pause_.reset();
     std::this_thread::sleep_for(delay);
     frontend_pause_ = components_.frontend.pause_threads();
-    HoldStatus status;
-    tenants.visit_endpoints([&](TenantEndpoint& endpoint) { status += endpoint.poll_hold(); });
-    const Duration hold_time = Clock::now() - start_time_;
-    if (status.busy_count == 0) {
-      tenants.visit_endpoints([](TenantEndpoint& endpoint) { endpoint.close_idle_tls_connections(); });
-      if (status.busy_tls_count == 0 || hold_time >= kMaxTlsHoldTime) return {};
-    } else if (hold_time >= kMaxHoldTime) {
-      return make_error("{} client connections have delayed writes", status.busy_count);
-    }
+    const Result<bool> is_idle = poll_held_endpoints(endpoints, Clock::now() - start_time_);
+    if (is_idle != false) return is_idle.map([](bool) {});
   }
 }
 

@@ -12,6 +12,12 @@
 
 namespace memtide {
 
+inline constexpr Duration kHoldPollInterval = std::chrono::milliseconds(1);
+
+// Returns true once the connections of `endpoints`, which have been held for `hold_time`, can be saved. Fails
+// if that takes too long. Requires Frontend::pause_threads.
+Result<bool> poll_held_endpoints(const std::vector<TenantEndpoint*>& endpoints, Duration hold_time);
+
 class Suspension {
  public:
   struct Components {

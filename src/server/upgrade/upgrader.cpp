@@ -78,6 +78,8 @@ class Upgrader {
     envelope_.config_files = source_.config.files.texts;
     envelope_.worker_count = source_.config.node.worker_threads;
     envelope_.admin_listeners = save_listeners(source_.admin.get_sockets());
+    forwarder_pauses_ = source_.forwarding.pause_forwarders();
+    envelope_.forwarders = source_.forwarding.save_forwarders();
     return source_.control.save_state(envelope_).and_then([&](std::vector<std::string> parts) {
       parts_ = std::move(parts);
       return write_handover(file_.get(), envelope_, parts_);
@@ -102,6 +104,7 @@ class Upgrader {
   // Last, so that the server resumes before the rest is destroyed.
   std::shared_ptr<void> admin_pause_;
   std::unique_ptr<Suspension> suspension_;
+  std::vector<std::unique_ptr<ThreadPause>> forwarder_pauses_;
 };
 
 }  // namespace

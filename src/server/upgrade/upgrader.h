@@ -14,6 +14,7 @@
 
 #include "admin/admin_server.h"
 #include "server/control_loop.h"
+#include "server/placement/forwarding_service.h"
 
 namespace memtide {
 
@@ -22,6 +23,7 @@ struct UpgradeSource {
   const std::filesystem::path& config_path;
   ControlLoop& control;
   AdminServer& admin;
+  ForwardingService& forwarding;
 };
 
 // Returns only if the upgrade is refused, with the cause. `envelope` has the caller's own fields: the

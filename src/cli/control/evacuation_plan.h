@@ -1,0 +1,21 @@
+// Chooses a destination for each tenant of a server. No I/O.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/fleet/fleet_client.h"
+
+namespace memtide {
+
+struct PlannedMove {
+  std::string tenant;
+  std::string destination;
+};
+
+// A destination is of the source's zone and page size, is not drained, and has no shard of the tenant. Among
+// those with room, a shard prefers the server of its name, and otherwise that with the most room. Fails, with
+// the causes, unless every tenant gets one.
+Result<std::vector<PlannedMove>> plan_evacuation(const RunningServer& source, const FleetStatus& fleet);
+
+}  // namespace memtide

@@ -1,0 +1,204 @@
+// `memtide move`, `evacuate` and `stop-forwarding`.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "admin/reports.h"
+#include "base/text.h"
+#include "base/units.h"
+#include "cli/common/output.h"
+#include "cli/common/server_requests.h"
+#include "cli/control/drain_steps.h"
+#include "cli/control/evacuation_plan.h"
+
+namespace memtide {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kMovePollInterval = std::chrono::milliseconds(100);
+
+int report_server_error(int exit_code, const std::string& error) {
+  return report_error(exit_code, escape_control_characters(error));
+}
+
+Result<const RunningServer*> find_server(const FleetStatus& fleet, const std::string& name) {
+  const auto has_name = [&](const RunningServer& server) { return server.node.name == name; };
+  const auto count = std::ranges::count_if(fleet.servers, has_name);
+  if (count == 1) return &*std::ranges::find_if(fleet.servers, has_name);
+  return count == 0 ? make_error("the fleet has no running server {:?}", name)
+                    : make_error("several servers are named {:?}", name);
+}
+
+// Null unless the server has a shard that `options` selects.
+const json* find_selected_shard(const RunningServer& server, const MoveOptions& options) {
+  for (const json& tenant : server.status.at("tenants")) {
+    if (tenant.at("name") == options.tenant && tenant.value("serving", true) &&
+        (options.shard.empty() || tenant.value("shard", "") == options.shard))
+      return &tenant;
+  }
+  return nullptr;
+}
+
+// Null if only the destination has such a shard. Among several, the one at the admin address moves.
+Result<const RunningServer*> select_source(const ClientOptions& client, const FleetStatus& fleet,
+                                           const MoveOptions& options) {
+  std::vector<const RunningServer*> sources;
+  std::vector<std::string> names;
+  bool is_at_destination = false;
+  for (const RunningServer& server : fleet.servers) {
+    if (find_selected_shard(server, options) == nullptr ||
+        (!client.node.empty() && server.node.name != client.node))
+      continue;
+    if (server.node.name == options.destination) {
+      is_at_destination = true;
+      continue;
+    }
+    if (server.node.admin_address == to_string(client.admin_address)) return &server;
+    sources.push_back(&server);
+    names.push_back(server.node.name);
+  }
+  if (sources.size() == 1) return sources.front();
+  if (sources.empty() && is_at_destination) return nullptr;
+  if (sources.empty())
+    return make_error("no {} server has that shard of tenant {:?}", client.node.empty() ? "running" : "such",
+                      options.tenant);
+  return make_error("tenant {:?} has shards on {}; select one with --from or --shard", options.tenant,
+                    fmt::join(names, ", "));
+}
+
+// Adds the result to `moves`, and returns the exit code.
+int send_move(ClientOptions client, const NodeIdentity& source, const MoveOptions& options, json& moves) {
+  json arguments{{"tenant", options.tenant}, {"to", options.destination}};
+  if (options.listen) arguments["listen"] = to_string(*options.listen);
+  client.http.timeout = options.timeout;
+  const Result<json> result = send_command(client, source, "/v1/move", arguments);
+  if (!result && result.error().find("(HTTP 4") != std::string::npos)
+    return report_error(kExitFailure, result.error());
+  if (!result)
+    return report_error(kExitNoResult,
+                        result.error() + "; `memtide endpoints` shows whether the tenant has moved");
+  moves.push_back(*result);
+  if (client.prints_json) return kExitSuccess;
+  print_progress(source, fmt::format("moved tenant {:?} with {} items to {} at {}, with a pause of {:.0f} ms",
+                                     options.tenant, result->at("item_count").get<uint64_t>(),
+                                     options.destination, result->at("listen").get<std::string>(),
+                                     result->at("pause_seconds").get<double>() * 1000));
+  return kExitSuccess;
+}
+
+// An interrupted command leaves its move running.
+Result<FleetStatus> wait_for_moves(const ClientOptions& client, const std::string& node, Duration timeout) {
+  for (const TimePoint deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kMovePollInterval)) {
+    Result<FleetStatus> fleet = fetch_fleet_status(client.admin_address, client.http);
+    const Result<const RunningServer*> server =
+        fleet.and_then([&](const FleetStatus& status) { return find_server(status, node); });
+    if (!server) return tl::unexpected(server.error());
+    const json& status = (*server)->status;
+    if (!status.contains("moves"))
+      return make_error("server {:?} runs a release without moves; upgrade it first", node);
+    if (status.at("moves").empty()) return fleet;
+    if (Clock::now() >= deadline)
+      return make_error("a move from or to server {:?} is still in progress", node);
+  }
+}
+
+int drain_server(const ClientOptions& client, const NodeIdentity& server, BorrowerLosses& losses) {
+  const Result<json> response = send_command(client, server, "/v1/drain");
+  return response ? wait_until_drained(client, server, losses) : report_error(kExitFailure, response.error());
+}
+
+}  // namespace
+
+int run_move(const ClientOptions& client, const MoveOptions& options) {
+  const Result<FleetStatus> fleet = fetch_fleet_status(client.admin_address, client.http);
+  const Result<const RunningServer*> destination =
+      fleet.and_then([&](const FleetStatus& status) { return find_server(status, options.destination); });
+  const Result<const RunningServer*> source =
+      destination.and_then([&](auto) { return select_source(client, *fleet, options); });
+  if (!source) return report_server_error(kExitNoResult, source.error());
+  json moves = json::array();
+  if (*source == nullptr) {
+    const json& shard = *find_selected_shard(**destination, options);
+    moves.push_back({{"tenant", options.tenant},
+                     {"shard", shard.value("shard", "")},
+                     {"to", options.destination},
+                     {"listen", shard.at("listen")}});
+    if (!client.prints_json)
+      print_progress((*destination)->node, fmt::format("has tenant {:?} already", options.tenant));
+  } else if (const int exit_code = send_move(client, (*source)->node, options, moves);
+             exit_code != kExitSuccess) {
+    return exit_code;
+  }
+  if (client.prints_json) print_text(serialize_json(moves.front()) + '\n');
+  return kExitSuccess;
+}
+
+int run_evacuate(const ClientOptions& client, const EvacuateOptions& options) {
+  const Result<FleetStatus> fleet = wait_for_moves(client, options.node, options.move_timeout);
+  if (!fleet) return report_server_error(kExitNoResult, fleet.error());
+  const RunningServer& source = **find_server(*fleet, options.node);
+  const Result<std::vector<PlannedMove>> plan = plan_evacuation(source, *fleet);
+  if (!plan) return report_server_error(kExitFailure, plan.error() + ". Nothing has changed");
+  json result{{"node", options.node}, {"moves", json::array()}};
+  if (options.is_dry_run) {
+    for (const auto& [tenant, destination] : *plan) {
+      result["moves"].push_back({{"tenant", tenant}, {"to", destination}});
+      if (!client.prints_json)
+        print_progress(source.node, fmt::format("would move tenant {:?} to {}", tenant, destination));
+    }
+    if (client.prints_json) print_text(serialize_json(result) + '\n');
+    return kExitSuccess;
+  }
+  BorrowerLosses losses(
+      fetch_members(client.admin_address, client.http).value_or(std::vector<MemberSnapshot>()), source.node,
+      source.status, client.http.timeout);
+  // A departing tenant takes its lent pages back within a lease term. So the drain, which waits for the
+  // borrowers, is first, unless they need the idle memory that the tenants take along.
+  const DrainForecast forecast = forecast_drain(*fleet, source.status);
+  int exit_code =
+      forecast.needed_bytes <= forecast.idle_bytes ? drain_server(client, source.node, losses) : kExitSuccess;
+  for (const auto& [tenant, destination] : *plan) {
+    if (exit_code != kExitSuccess) break;
+    exit_code = send_move(client, source.node,
+                          {.tenant = tenant, .destination = destination, .timeout = options.move_timeout},
+                          result["moves"]);
+  }
+  if (exit_code == kExitSuccess) exit_code = drain_server(client, source.node, losses);
+  if (exit_code == kExitSuccess) {
+    const Result<json> status = fetch_status(client, source.node);
+    if (!status || !status->at("tenants").empty())
+      exit_code = report_error(kExitFailure, status ? "the server still has a tenant" : status.error());
+  }
+  if (exit_code != kExitSuccess)
+    return report_error(exit_code, "the evacuation is incomplete; run it again to continue");
+  const std::string loss_clause = record_losses(losses, result);
+  result["draining"] = true;
+  if (client.prints_json) {
+    print_text(serialize_json(result) + '\n');
+  } else {
+    print_progress(source.node, fmt::format("evacuated and drained{}. Give its clients the addresses of "
+                                            "`memtide endpoints` before you stop it",
+                                            loss_clause));
+  }
+  return result.at("lost_items") == 0
+             ? kExitSuccess
+             : report_error(kExitFailure, "the evacuation is complete" + loss_clause);
+}
+
+int run_stop_forwarding(const ClientOptions& client, const std::string& tenant) {
+  const Result<NodeIdentity> server = find_selected_server(client);
+  if (!server) return report_error(kExitNoResult, server.error());
+  const Result<json> result = send_command(client, *server, "/v1/stop-forwarding", {{"tenant", tenant}});
+  if (!result) return report_error(kExitFailure, result.error());
+  const std::vector<std::string> addresses = result->at("closed_addresses");
+  if (client.prints_json) {
+    print_text(serialize_json(*result) + '\n');
+  } else {
+    print_progress(*server, addresses.empty() ? "no such address forwards"
+                                              : fmt::format("closed {}", fmt::join(addresses, ", ")));
+  }
+  return kExitSuccess;
+}
+
+}  // namespace memtide

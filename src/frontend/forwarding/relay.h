@@ -1,0 +1,67 @@
+// One forwarded client connection, and its connection to the tenant's new home. It copies bytes without
+// decoding them, so a client's TLS session ends at the new home.
+//
+// Bytes leave a socket only once the other socket has taken them. So a relay buffers nothing, apart from what
+// the connection held when its tenant moved.
+//
+// Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/system/unique_descriptor.h"
+#include "migration/handover/saved_endpoint.h"
+
+namespace memtide {
+
+class Relay {
+ public:
+  // Takes the descriptors of `saved`.
+  explicit Relay(SavedRelay saved);
+
+  int get_client_descriptor() const { return client_.get(); }
+  int get_upstream_descriptor() const { return upstream_.get(); }
+  bool is_connected() const { return static_cast<bool>(upstream_); }
+
+  // True if the new home has work to do, so that start_connect is due.
+  bool needs_connect() const;
+  // Returns what the new home must know of the client.
+  ForwardedClient start_connect();
+  // A failed connect has no `upstream`, and ends the relay.
+  void finish_connect(UniqueDescriptor upstream);
+
+  // Selects the requests that have arrived for send_requests, unless some are selected. Returns true if it
+  // has selected any bytes, or the end of the stream.
+  bool select_requests(bool has_client_closed);
+  bool has_selected_requests() const {
+    return selected_bytes_ > 0 || !saved_.client.input.empty() || selects_end_;
+  }
+  // These two use `scratch`. They return true if a further call can make progress without an event.
+  bool send_requests(std::span<char> scratch);
+  bool send_replies(std::span<char> scratch);
+
+  // True once the new home's socket has taken the last request and the close, or no longer takes any.
+  bool has_sent_all_requests() const { return has_sent_end_; }
+  bool has_blocked_replies() const { return has_blocked_replies_; }
+  // True if the relay is to be destroyed.
+  bool has_ended() const;
+
+  // The result refers to the relay's descriptors. It is empty if the new home may have executed a part of it.
+  std::optional<SavedRelay> save_state() const;
+
+ private:
+  void abort_upstream();
+
+  SavedRelay saved_;
+  UniqueDescriptor client_;
+  UniqueDescriptor upstream_;
+  size_t selected_bytes_ = 0;  // In the client's socket.
+  bool selects_end_ = false;   // The end of the stream follows them.
+  bool has_sent_end_ = false;
+  bool is_connecting_ = false;
+  bool has_blocked_replies_ = false;
+};
+
+}  // namespace memtide

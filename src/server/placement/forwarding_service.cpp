@@ -1,0 +1,204 @@
+#include "server/placement/forwarding_service.h"
+
+#include <openssl/crypto.h>
+
+#include <boost/asio/this_coro.hpp>
+
+#include "base/log.h"
+
+namespace memtide {
+namespace {
+
+// A new home may wait a lease term for a silent lender before it serves.
+constexpr Duration kAdmissionTimeout = std::chrono::seconds(25);
+constexpr Duration kMinPollInterval = std::chrono::microseconds(500);
+constexpr int kWaitsPerPollInterval = 8;
+// An upgrade of the new home closes the connections that it has not admitted yet.
+constexpr int kMaxFailedAttempts = 2;
+
+bool is_equal_proof(const std::string& actual, const std::string& expected) {
+  return actual.size() == expected.size() &&
+         CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
+}
+
+// The servers' clocks differ, so the time in a request is relative to its sending.
+void shift_idle_time(ForwardedClient& client, Duration offset) {
+  if (client.session.idle_time) *client.session.idle_time += offset;
+}
+
+}  // namespace
+
+struct ForwardingService::Request {
+  void visit_state(auto& visit) { visit(id, move_count, proof, client); }
+
+  ShardId id;
+  uint64_t move_count = 0;  // Of the location that the old address knows.
+  std::string proof;
+  ForwardedClient client;
+};
+
+struct ForwardingService::Response {
+  void visit_state(auto& visit) { visit(proof, location); }
+
+  std::string proof;       // Empty unless the connection is admitted.
+  ShardLocation location;  // Otherwise, the latest that the server knows.
+};
+
+ShardRoute ForwardingService::Routes::find_route(const ShardId& id) {
+  const std::scoped_lock lock(mutex);
+  const auto route = by_shard.find(id);
+  return route == by_shard.end() ? ShardRoute() : route->second;
+}
+
+ForwardingService::ForwardingService(ControlLoop& control, ShardDirectory& directory)
+    : directory_(directory) {
+  control.run_task([&](const ControlLoop::Context& context) {
+    frontend_ = &context.frontend;
+    connector_ = &context.transport.get_connector();
+    context.transport.set_channel_handler(
+        Channel::kForwarding,
+        [routes = routes_, &tenants = context.tenants](TcpSocket socket, PeerSession session) {
+          const auto executor = socket.get_executor();
+          spawn_task(executor, admit_connection(routes, tenants, std::move(socket), std::move(session)));
+        });
+  });
+}
+
+ForwardingService::~ForwardingService() { set_routes({}); }
+
+void ForwardingService::set_routes(std::map<ShardId, ShardRoute> routes) {
+  const std::scoped_lock lock(routes_->mutex);
+  routes_->by_shard = std::move(routes);
+}
+
+Result<> ForwardingService::prepare_forwarder(const ShardId& id) {
+  if (old_addresses_.contains(id)) return {};
+  try {
+    auto forwarder = std::make_unique<Forwarder>(Forwarder::Callbacks{
+        .connect_home = [this, id](ForwardedClient client) { return connect_home(id, std::move(client)); },
+        .reserve_descriptors = [this](int count) { return frontend_->try_open_descriptors(count); }});
+    const std::scoped_lock lock(mutex_);
+    old_addresses_[id].forwarder = std::move(forwarder);
+    return {};
+  } catch (const std::exception& error) {
+    return make_error("cannot start the thread that forwards tenant {:?}: {}", id.tenant, error.what());
+  }
+}
+
+void ForwardingService::start_forwarding(const ShardId& id, const TenantConfig& address,
+                                         const ListeningSockets& sockets, std::vector<SavedRelay> relays) {
+  OldAddress& old_address = old_addresses_.at(id);
+  old_address.sockets = sockets;
+  old_address.forwarder->start_forwarding(address, sockets, std::move(relays));
+}
+
+void ForwardingService::stop_accepting(const ShardId& id) {
+  if (!get_sockets(id).empty()) start_forwarding(id, {}, {}, {});
+}
+
+void ForwardingService::remove_forwarder(const ShardId& id) {
+  const std::scoped_lock lock(mutex_);
+  old_addresses_.erase(id);
+}
+
+ListeningSockets ForwardingService::get_sockets(const ShardId& id) const {
+  const auto entry = old_addresses_.find(id);
+  return entry == old_addresses_.end() ? ListeningSockets() : entry->second.sockets;
+}
+
+std::map<ShardId, ForwardingCounters> ForwardingService::get_counters() const {
+  const std::scoped_lock lock(mutex_);
+  std::map<ShardId, ForwardingCounters> counters;
+  for (const auto& [id, old_address] : old_addresses_) counters[id] = old_address.forwarder->get_counters();
+  return counters;
+}
+
+std::vector<std::unique_ptr<ThreadPause>> ForwardingService::pause_forwarders() {
+  std::vector<std::unique_ptr<ThreadPause>> pauses;
+  pauses.reserve(old_addresses_.size());
+  for (const auto& [id, old_address] : old_addresses_)
+    pauses.push_back(old_address.forwarder->pause_thread());
+  return pauses;
+}
+
+std::vector<SavedForwarder> ForwardingService::save_forwarders() const {
+  std::vector<SavedForwarder> saved;
+  saved.reserve(old_addresses_.size());
+  for (const auto& [id, old_address] : old_addresses_)
+    saved.push_back(
+        {id.tenant, id.shard, save_listeners(old_address.sockets), old_address.forwarder->save_relays()});
+  return saved;
+}
+
+// Each redirection leads to a newer location, so they cannot loop.
+asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(ShardId id, ForwardedClient client) {
+  const ShardRoute route = routes_->find_route(id);
+  ShardLocation location = route.location;
+  const auto follow_location = [&](const ShardLocation& later) {
+    if (later.id != id || !later.is_newer_than(location) ||
+        later.signature != later.compute_signature(route.secret))
+      return false;
+    directory_.merge_location(location = later);
+    return true;
+  };
+  follow_location(directory_.find_location(id));
+  for (int failure_count = 0; failure_count < kMaxFailedAttempts;) {
+    const auto socket = std::make_shared<TcpSocket>(co_await asio::this_coro::executor);
+    const std::optional<PeerSession> session =
+        co_await connector_->connect_peer(socket, location.peer_address, Channel::kForwarding, 0);
+    if (!session) {
+      ++failure_count;
+      continue;
+    }
+    PeerExchange exchange(socket, *session, kAdmissionTimeout);
+    Request request{id, location.move_count, exchange.compute_proof(route.secret, /*is_sender=*/true),
+                    client};
+    shift_idle_time(request.client, -Clock::now().time_since_epoch());
+    co_await exchange.send_message(encode_state(request));
+    const std::optional<Response> response = co_await exchange.receive_message<Response>();
+    if (response && exchange.is_open() &&
+        is_equal_proof(response->proof, exchange.compute_proof(route.secret, /*is_sender=*/false)))
+      co_return UniqueDescriptor(exchange.release_descriptor());
+    if (client.session.is_within_request()) break;  // It may have continued, and its state is of that cache.
+    if (!response || !follow_location(response->location)) ++failure_count;
+  }
+  log_event(LogLevel::kWarning, "forwarding_failed", "tenant={:?} node={:?} peer={:?}", id.tenant,
+            location.node, location.peer_address);
+  co_return UniqueDescriptor();
+}
+
+asio::awaitable<void> ForwardingService::admit_connection(std::shared_ptr<Routes> routes,
+                                                          const TenantSet& tenants, TcpSocket socket,
+                                                          PeerSession session) {
+  asio::steady_timer timer(socket.get_executor());
+  PeerExchange exchange(std::make_shared<TcpSocket>(std::move(socket)), std::move(session),
+                        kAdmissionTimeout);
+  std::optional<Request> request = co_await exchange.receive_message<Request>();
+  if (!request) co_return;
+  const TimePoint start_time = Clock::now();
+  shift_idle_time(request->client, start_time.time_since_epoch());
+  ShardRoute route = routes->find_route(request->id);
+  const bool has_secret =
+      !route.secret.empty() &&
+      is_equal_proof(request->proof, exchange.compute_proof(route.secret, /*is_sender=*/false));
+  while (has_secret && route.is_arriving && route.location.move_count <= request->move_count &&
+         exchange.is_open()) {
+    co_await wait_for_timer(timer, kMinPollInterval + ((Clock::now() - start_time) / kWaitsPerPollInterval));
+    route = routes->find_route(request->id);
+  }
+  const RunningTenant* tenant = tenants.find_tenant(request->id.tenant);
+  const bool can_continue = !request->client.session.is_within_request() ||
+                            (route.continues_requests && route.location.move_count == request->move_count);
+  Response response{.location = route.location};
+  if (has_secret && route.is_served && can_continue && tenant != nullptr && tenant->has_endpoint() &&
+      exchange.is_open()) {
+    response = {.proof = exchange.compute_proof(route.secret, /*is_sender=*/true)};
+    std::string greeting = exchange.seal_message(encode_state(response));
+    tenant->get_endpoint().add_forwarded_connection(exchange.release_descriptor(), std::move(request->client),
+                                                    std::move(greeting));
+  } else {
+    co_await exchange.send_message(encode_state(response));
+  }
+}
+
+}  // namespace memtide

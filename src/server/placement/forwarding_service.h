@@ -1,0 +1,85 @@
+// Both ends of forwarding: the Forwarder of each old address, and the admission of the connections that other
+// servers forward to this one.
+//
+// Each forwarded client gets a connection on Channel::kForwarding. The two servers prove that they have the
+// shard's secret, and the old one names the client's address and session. The new home then serves the
+// connection itself, outside the peers' TLS, or names a later location.
+//
+// Thread-safe, but only one thread at a time may call the methods that change it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "frontend/forwarding/forwarder.h"
+#include "server/control_loop.h"
+#include "server/placement/shard_directory.h"
+
+namespace memtide {
+
+// What this server does with a shard's forwarded connections.
+struct ShardRoute {
+  std::string secret;
+  ShardLocation location;
+  bool is_served = false;
+  bool is_arriving = false;
+  bool continues_requests = false;  // The cache still has the partial values that moved with it.
+};
+
+class ForwardingService {
+ public:
+  // Both outlive the service.
+  ForwardingService(ControlLoop& control, ShardDirectory& directory);
+  ~ForwardingService();
+  ForwardingService(const ForwardingService&) = delete;
+  ForwardingService& operator=(const ForwardingService&) = delete;
+
+  void set_routes(std::map<ShardId, ShardRoute> routes);
+
+  // Starts the shard's forwarder without sockets, unless it has one, so that start_forwarding cannot fail.
+  Result<> prepare_forwarder(const ShardId& id);
+  // Requires prepare_forwarder. `address` is a ShardPlacement::old_address.
+  void start_forwarding(const ShardId& id, const TenantConfig& address, const ListeningSockets& sockets,
+                        std::vector<SavedRelay> relays);
+  // Its open connections stay.
+  void stop_accepting(const ShardId& id);
+  // Closes its connections too.
+  void remove_forwarder(const ShardId& id);
+  // Empty unless the shard's forwarder accepts connections.
+  ListeningSockets get_sockets(const ShardId& id) const;
+  std::map<ShardId, ForwardingCounters> get_counters() const;
+
+  // Holds the forwarders until the result is destroyed.
+  [[nodiscard]] std::vector<std::unique_ptr<ThreadPause>> pause_forwarders();
+  // Requires that pause.
+  std::vector<SavedForwarder> save_forwarders() const;
+
+ private:
+  struct Request;
+  struct Response;
+  struct OldAddress {
+    std::unique_ptr<Forwarder> forwarder;
+    ListeningSockets sockets;
+  };
+  // Shared with the admissions on the control thread, which can outlive the service.
+  struct Routes {
+    ShardRoute find_route(const ShardId& id);
+
+    std::mutex mutex;
+    std::map<ShardId, ShardRoute> by_shard;
+  };
+
+  asio::awaitable<UniqueDescriptor> connect_home(ShardId id, ForwardedClient client);
+  static asio::awaitable<void> admit_connection(std::shared_ptr<Routes> routes, const TenantSet& tenants,
+                                                TcpSocket socket, PeerSession session);
+
+  ShardDirectory& directory_;
+  Frontend* frontend_ = nullptr;
+  const PeerConnector* connector_ = nullptr;
+  const std::shared_ptr<Routes> routes_ = std::make_shared<Routes>();
+  mutable std::mutex mutex_;  // Of changes to `old_addresses_`, and of get_counters.
+  std::map<ShardId, OldAddress> old_addresses_;
+};
+
+}  // namespace memtide

@@ -1,0 +1,88 @@
+#include "server/placement/held_clients.h"
+
+#include <fcntl.h>
+
+#include <thread>
+
+namespace memtide {
+namespace {
+
+using Context = ControlLoop::Context;
+
+// A connection that sends a chain for longer is closed.
+constexpr Duration kMaxDownloadWait = std::chrono::milliseconds(50);
+
+constexpr int kMaxHoldAttempts = 20;
+constexpr Duration kHoldRetryDelay = std::chrono::milliseconds(200);
+
+// At the new home, a write could replace that chain before the connection arrives.
+bool is_sending_chain(const SavedConnection& connection) {
+  return connection.session.download && connection.session.download->chain_id;
+}
+
+// Two pauses at once would deadlock, so all run on the control thread.
+template <typename Function>
+auto run_paused(ControlLoop& control, const std::string& tenant, Function function) {
+  return control.run_task([&](const Context& context) {
+    const std::unique_ptr<ThreadPause> pause = context.frontend.pause_threads();
+    return function(context.tenants.find_tenant(tenant)->get_endpoint());
+  });
+}
+
+Result<> try_hold_clients(ControlLoop& control, const std::string& tenant) {
+  const TimePoint start_time = Clock::now();
+  // Returns true once the endpoint is frozen.
+  const auto poll_endpoint = [&](TenantEndpoint& endpoint, bool& is_held) -> Result<bool> {
+    const Duration hold_time = Clock::now() - start_time;
+    if (!std::exchange(is_held, true)) {
+      endpoint.set_held(true);
+      return false;
+    }
+    Result<bool> is_idle = poll_held_endpoints({&endpoint}, hold_time);
+    if (is_idle != true) return is_idle;
+    if (hold_time < kMaxDownloadWait &&
+        std::ranges::any_of(endpoint.save_connections().connections, is_sending_chain)) {
+      endpoint.set_held(is_held = false);
+      return false;
+    }
+    endpoint.freeze_connections();
+    return true;
+  };
+  for (bool is_held = false;; std::this_thread::sleep_for(kHoldPollInterval)) {
+    const Result<bool> is_frozen = run_paused(
+        control, tenant, [&](TenantEndpoint& endpoint) { return poll_endpoint(endpoint, is_held); });
+    if (is_frozen == false) continue;
+    if (!is_frozen) resume_tenant_clients(control, tenant);
+    return is_frozen.map([](bool) {});
+  }
+}
+
+}  // namespace
+
+Result<> hold_tenant_clients(ControlLoop& control, const std::string& tenant) {
+  for (int attempt = 1;; ++attempt, std::this_thread::sleep_for(kHoldRetryDelay)) {
+    if (Result<> held = try_hold_clients(control, tenant); held || attempt == kMaxHoldAttempts) return held;
+  }
+}
+
+void resume_tenant_clients(ControlLoop& control, const std::string& tenant) {
+  run_paused(control, tenant, [](TenantEndpoint& endpoint) { endpoint.set_held(false); });
+}
+
+DetachedClients detach_tenant_clients(ControlLoop& control, const std::string& tenant,
+                                      bool includes_unix_clients) {
+  return control.run_task([&](const Context& context) {
+    DetachedClients clients{.endpoint = context.tenants.find_tenant(tenant)->take_endpoint()};
+    const std::unique_ptr<ThreadPause> pause = context.frontend.pause_threads();
+    for (SavedConnection& connection : clients.endpoint->save_connections().connections) {
+      if (is_sending_chain(connection) || (is_user_address(connection.address) && !includes_unix_clients))
+        continue;
+      connection.descriptor = fcntl(connection.descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+      if (connection.descriptor >= 0) clients.relays.push_back({.client = std::move(connection)});
+    }
+    std::ranges::sort(clients.relays, {}, [](const SavedRelay& relay) { return relay.client.accept_index; });
+    return clients;
+  });
+}
+
+}  // namespace memtide

@@ -1,0 +1,45 @@
+// Messages on a new peer connection, inside its TLS session. Each has a length prefix, so the connection can
+// continue without TLS after the last one. Used on the socket's loop.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "serialization/state_codec.h"
+#include "transport/peer/peer_connection.h"
+
+namespace memtide {
+
+class PeerExchange {
+ public:
+  // Closes `socket` after `timeout`, which fails the pending call.
+  PeerExchange(std::shared_ptr<TcpSocket> socket, PeerSession session, Duration timeout);
+
+  // Returns the bytes to send for the result of encode_state. Empty after an error.
+  std::string seal_message(std::string_view message) const;
+  asio::awaitable<bool> send_message(std::string message);
+  template <typename Message>
+  asio::awaitable<std::optional<Message>> receive_message() {
+    const std::optional<std::string> bytes = co_await receive_bytes();
+    Message message;
+    if (!bytes || !decode_state(*bytes, message)) co_return std::nullopt;
+    co_return message;
+  }
+
+  // Shows that the sender has `secret`, on this connection and in that direction only.
+  std::string compute_proof(const std::string& secret, bool is_sender) const;
+  bool is_open() const { return (*socket_)->is_open(); }
+  // Requires is_open().
+  int release_descriptor() { return (*socket_)->release(); }
+
+ private:
+  asio::awaitable<std::optional<std::string>> receive_bytes();
+
+  // Expires with this object, so a timer that has already fired leaves the socket alone.
+  const std::shared_ptr<std::shared_ptr<TcpSocket>> socket_;
+  const PeerSession session_;
+  asio::steady_timer timer_;
+};
+
+}  // namespace memtide

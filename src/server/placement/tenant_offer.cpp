@@ -1,0 +1,92 @@
+#include "server/placement/tenant_offer.h"
+
+#include <sys/socket.h>
+
+#include "base/system/listening_socket.h"
+#include "base/units.h"
+
+namespace memtide {
+namespace {
+
+// The default start of ip_local_port_range. Tenants on such ports have no sequence to continue.
+constexpr uint32_t kFirstEphemeralPort = 32768;
+constexpr int kMaxPortAttempts = 1000;
+
+// Returns the port that a socket gets, which the kernel chooses for port 0.
+Result<uint16_t> try_listen(const HostPort& address) {
+  return open_listening_sockets(address).map([](const ListeningSockets& sockets) {
+    ListeningSocket::Address bound;
+    auto byte_count = static_cast<socklen_t>(bound.capacity());
+    getsockname(sockets.front()->get_descriptor(), bound.data(), &byte_count);
+    return bound.port();
+  });
+}
+
+// Keeps the port if that is free, and otherwise takes the next free one.
+Result<> choose_port(TenantConfig& tenant, const Config& config, const PlacementRecords& records) {
+  const uint32_t first_port = tenant.listen.port;
+  std::string error;
+  for (uint32_t port = first_port; port < first_port + kMaxPortAttempts; ++port) {
+    tenant.listen.port = port == first_port || port < kFirstEphemeralPort ? port : 0;
+    const Result<> is_free = try_listen(tenant.listen).and_then([&](uint16_t bound_port) {
+      tenant.listen.port = bound_port;
+      return records.check_addresses(config, tenant);
+    });
+    if (is_free) return {};
+    error = is_free.error();
+  }
+  return make_error("tenant {:?} finds no free port on {}: {}", tenant.name, tenant.listen.host, error);
+}
+
+Result<TenantConfig> select_configured_tenant(const TenantConfig& configured, const TenantConfig& offered,
+                                              bool has_fixed_address) {
+  const auto refuse = [&](const std::string& setting) {
+    return make_error("the configuration file has tenant {:?} with {}; change that and reload",
+                      configured.name, setting);
+  };
+  if (configured.size_bytes != offered.size_bytes)
+    return refuse(fmt::format("a size of {}, not {}", format_size(configured.size_bytes),
+                              format_size(offered.size_bytes)));
+  if (configured.warm_from) return refuse("warm_from");
+  if (has_fixed_address && configured.listen != offered.listen) return refuse("another `listen`");
+  return configured;
+}
+
+}  // namespace
+
+Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, const Config& file,
+                                  const Config& config, const PlacementRecords& records) {
+  const ShardId& id = offer.location.id;
+  const ShardPlacement* known = records.find_placement(id);
+  Result<TenantConfig> tenant = parse_tenant(offer.settings, config.node.page_bytes);
+  if (!tenant) return tenant;
+  if (move.destination_name != config.node.name || offer.location.node != config.node.name)
+    return make_error("its address belongs to server {:?}", config.node.name);
+  if (move.tenant != id.tenant || tenant->name != id.tenant || tenant->shard != id.shard ||
+      offer.secret.empty())
+    return make_error("the description of the move is inconsistent");
+  if (offer.zone != config.node.zone)
+    return make_error("it is in zone {:?}, not {:?}", config.node.zone, offer.zone);
+  if (config.find_tenant(id.tenant) != nullptr)
+    return make_error("it has a shard of tenant {:?} already", id.tenant);
+  if (known != nullptr && (!offer.location.is_newer_than(known->location) ||
+                           (!known->secret.empty() && known->secret != offer.secret)))
+    return make_error("its placement file has a conflicting record, which puts that shard on {:?}",
+                      known->location.node);
+  if (const TenantConfig* configured = find_shard(file, id)) {
+    tenant = select_configured_tenant(*configured, *tenant, offer.has_fixed_address);
+  } else if (!offer.has_fixed_address && known != nullptr && known->old_address) {
+    tenant->listen = known->old_address->listen;
+  } else if (!offer.has_fixed_address) {
+    std::string& host = tenant->listen.host;
+    const NodeConfig& node = config.node;
+    if (!is_wildcard(host) && !is_same_machine(move.source_address, move.destination_address))
+      host = is_wildcard(node.peer_listen.host) ? node.peer_advertise.host : node.peer_listen.host;
+    return choose_port(*tenant, config, records).map([&] { return *tenant; });
+  }
+  return tenant.and_then([&](const TenantConfig& placed) {
+    return records.check_addresses(config, placed).map([&] { return placed; });
+  });
+}
+
+}  // namespace memtide

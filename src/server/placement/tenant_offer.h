@@ -1,0 +1,27 @@
+// What the source of a move tells the destination of the tenant, and how the destination fits it in.
+#pragma once
+
+#include <string>
+
+#include "server/placement/placement_records.h"
+
+namespace memtide {
+
+// The contents of Move::settings.
+struct TenantOffer {
+  void visit_state(auto& visit) { visit(location, secret, zone, settings, has_fixed_address); }
+
+  ShardLocation location;  // After the commit.
+  std::string secret;
+  std::string zone;
+  TenantTexts settings;
+  bool has_fixed_address = false;  // The operator has chosen the `listen` in `settings`.
+};
+
+// Returns the tenant as the destination will run it, with a `listen` that is free now. `file` is its
+// configuration file, and `config` is in force. A table of `file` for the shard replaces the offer's
+// settings.
+Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, const Config& file,
+                                  const Config& config, const PlacementRecords& records);
+
+}  // namespace memtide
