@@ -94,7 +94,7 @@ struct ReloadReport {
   std::vector<RemovedTenant> removed_tenants;
 };
 
-struct MoveRequest {
+struct MoveCommand {
   std::string tenant;
   std::string destination;
   std::optional<HostPort> listen;  // At the destination, which otherwise chooses it.
@@ -136,7 +136,7 @@ class AdminBackend {
   virtual Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) = 0;
   virtual Result<> forget_server(const std::string& name) = 0;
   // Returns once the move has ended. Several threads may call it at once.
-  virtual Result<MoveReport> move_tenant(const MoveRequest& request) = 0;
+  virtual Result<MoveReport> move_tenant(const MoveCommand& command) = 0;
   // Closes the old addresses of `tenant`, or of all tenants if that is empty, for good. Returns them.
   virtual Result<std::vector<std::string>> stop_forwarding(const std::string& tenant) = 0;
   // Makes the drain, the reservations and the known servers survive a restart.

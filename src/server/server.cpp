@@ -441,18 +441,18 @@ Result<> Server::reserve_pages(const std::string& tenant, uint32_t page_count, D
       });
 }
 
-Result<MoveReport> Server::move_tenant(const MoveRequest& request) {
+Result<MoveReport> Server::move_tenant(const MoveCommand& command) {
   std::vector<MemberSnapshot> members = get_members();
-  if (members.front().node.name == request.destination) return make_error("the destination is this server");
+  if (members.front().node.name == command.destination) return make_error("the destination is this server");
   std::erase_if(members, [&](const MemberSnapshot& member) {
-    return !member.is_member() || member.node.name != request.destination;
+    return !member.is_member() || member.node.name != command.destination;
   });
   if (members.size() != 1)
-    return make_error("{} running servers are named {:?}", members.size(), request.destination);
-  return placement_->start_departure(request.tenant, members.front().node, request.listen)
+    return make_error("{} running servers are named {:?}", members.size(), command.destination);
+  return placement_->start_departure(command.tenant, members.front().node, command.listen)
       .and_then([&](const Move& move) {
         const Result<MoveSummary> summary = moves_->move_tenant(move);
-        MoveReport report = placement_->finish_departure(request.tenant);
+        MoveReport report = placement_->finish_departure(command.tenant);
         ++(summary ? completed_move_count_ : failed_move_count_);
         return summary.map([&](const MoveSummary& result) {
           report.item_count = result.item_count;
@@ -460,8 +460,8 @@ Result<MoveReport> Server::move_tenant(const MoveRequest& request) {
           report.copy_time = result.copy_time;
           report.pause_time = result.pause_time;
           log_event(LogLevel::kInfo, "tenant_moved",
-                    "tenant={:?} node={:?} listen={} items={} pause_seconds={:.3f}", request.tenant,
-                    request.destination, report.listen, report.item_count, to_seconds(report.pause_time));
+                    "tenant={:?} node={:?} listen={} items={} pause_seconds={:.3f}", command.tenant,
+                    command.destination, report.listen, report.item_count, to_seconds(report.pause_time));
           return report;
         });
       });

@@ -66,7 +66,7 @@ class Server final : public AdminBackend {
   void stop_drain() override;
   Result<> reserve_pages(const std::string& tenant, uint32_t page_count, Duration duration) override;
   Result<> forget_server(const std::string& name) override;
-  Result<MoveReport> move_tenant(const MoveRequest& request) override;
+  Result<MoveReport> move_tenant(const MoveCommand& command) override;
   Result<std::vector<std::string>> stop_forwarding(const std::string& tenant) override;
   Result<> save_state() override;
   Result<ReloadReport> reload_config(ReloadMode mode, bool is_forced) override;

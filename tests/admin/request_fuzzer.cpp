@@ -20,7 +20,7 @@ class CheckingBackend final : public AdminBackend {
   uint32_t recall_pages() override { return 0; }
   void stop_drain() override {}
   Result<> forget_server(const std::string& /*name*/) override { return {}; }
-  Result<MoveReport> move_tenant(const MoveRequest& /*request*/) override { return {}; }
+  Result<MoveReport> move_tenant(const MoveCommand& /*command*/) override { return {}; }
   Result<std::vector<std::string>> stop_forwarding(const std::string& /*tenant*/) override { return {}; }
   Result<> save_state() override { return {}; }
   Result<ReloadReport> reload_config(ReloadMode /*mode*/, bool /*is_forced*/) override { return {}; }

@@ -79,13 +79,13 @@ Result<json> move_tenant(AdminBackend& backend, const json& arguments) {
   if (!tenant) return tl::unexpected(tenant.error());
   const Result<std::string> destination = get_argument(arguments, "to");
   if (!destination) return tl::unexpected(destination.error());
-  MoveRequest request{.tenant = *tenant, .destination = *destination};
+  MoveCommand command{.tenant = *tenant, .destination = *destination};
   if (arguments.contains("listen")) {
     const Result<HostPort> listen = get_argument(arguments, "listen").and_then(parse_host_port);
     if (!listen) return tl::unexpected(listen.error());
-    request.listen = *listen;
+    command.listen = *listen;
   }
-  return backend.move_tenant(request).map([&](const MoveReport& report) {
+  return backend.move_tenant(command).map([&](const MoveReport& report) {
     return json{{"tenant", *tenant},
                 {"shard", report.shard},
                 {"to", *destination},

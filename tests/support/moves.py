@@ -1,0 +1,28 @@
+"""Moves tenants between the servers of a Fleet."""
+
+import json
+
+from support.fleet import Fleet, Server, Table, split_address
+
+# A move waits a quarter of the lease term for its destination, and a read timeout is a miss.
+TRADING = {"lease_term": "20s", "read_timeout": "10s"}
+
+
+def add_server(fleet: Fleet, name: str, *tenants: Table, **node_keys: object) -> Server:
+    return fleet.add_server(name, *tenants, node=node_keys, trading=TRADING)
+
+
+def move_tenant(tenant: str, source: Server, destination: Server, *options: str) -> tuple[str, int]:
+    """Returns the tenant's new endpoint."""
+    output = source.run_command("move", tenant, "--from", source.name, "--to", destination.name, "--json", *options)
+    return split_address(json.loads(output.stdout)["listen"])
+
+
+def get_endpoints(server: Server, tenant: str) -> dict[str, tuple[str, int]]:
+    """Returns the endpoint of each shard, by its name."""
+    rows = json.loads(server.run_command("endpoints", tenant, "--json").stdout)["endpoints"]
+    return {row["shard"]: split_address(row["address"]) for row in rows}
+
+
+def list_tenants(server: Server) -> list[str]:
+    return sorted(tenant["name"] for tenant in server.get_status()["tenants"])
