@@ -70,9 +70,9 @@ void RunningTenant::replace_warming(const TenantConfig& config, bool is_resumed)
 }
 
 void RunningTenant::release_addresses(const ListeningSockets& next) {
-  if (!endpoint_ || sockets_ == next) return;
-  endpoint_->release_addresses(next);
-  std::erase_if(sockets_, [&](const auto& socket) { return std::ranges::count(next, socket) == 0; });
+  // That also closes the forwarded connections, whose local address is the peer port.
+  if (std::erase_if(sockets_, [&](const auto& socket) { return std::ranges::count(next, socket) == 0; }) > 0)
+    endpoint_->release_addresses(next);
 }
 
 void RunningTenant::set_sockets(const ListeningSockets& sockets) {

@@ -138,7 +138,6 @@ TEST_F(ReloadTest, InvalidSettingsAreRejectedWithoutEffect) {
     });
     return error;
   };
-  EXPECT_THAT(get_error({}), HasSubstr("at least one tenant"));
   EXPECT_THAT(get_error({{"a", 8, 0}, {"a", 8, 0}}), HasSubstr("two tenants are named 'a'"));
   EXPECT_THAT(get_error({{"a", 8, 9}}), HasSubstr("floor of 9"));
   EXPECT_THAT(get_error({{"a", 201, 0}}), HasSubstr("limited to 200"));

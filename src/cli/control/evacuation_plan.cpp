@@ -18,7 +18,8 @@ constexpr uint64_t kBufferBytes = 64 * kMiB;
 
 // It arrives with the pages that it has gained from its neighbors.
 uint64_t get_needed_bytes(const json& tenant, const RunningServer& source) {
-  return std::max(tenant.at("size_pages").get<uint64_t>(), tenant.at("local_pages").get<uint64_t>()) * source.node.page_bytes;
+  return std::max(tenant.at("size_pages").get<uint64_t>(), tenant.at("local_pages").get<uint64_t>()) *
+         source.node.page_bytes;
 }
 
 // Empty if `server` can take `tenant`, room aside.

@@ -30,9 +30,6 @@ LocalPool::LocalPool(TrackerContext& context, uint32_t max_page_count)
     : context_(context), ledger_(max_page_count), escrow_(ledger_.add_local_owner()) {}
 
 Result<> LocalPool::validate_settings(const TrackerSettings& settings) {
-  if (settings.tenants.empty()) {
-    return make_error("a server needs at least one tenant");
-  }
   std::set<std::string_view> names;
   uint64_t total_pages = 0;
   uint64_t initial_pages = 0;

@@ -15,10 +15,11 @@ std::vector<OwnedExtent> list_owned_extents(const Mechanism& mechanism) {
                               .owner_tenant = tenant.settings.name};
     }
   }
-  // Pages that wait in escrow for a quarantine to end are listed under the first tenant.
-  if (!pool.get_tenants().empty()) {
-    owners.emplace(pool.get_escrow(), OwnedExtent(owners.at(pool.get_tenants().begin()->second.owner)));
-  }
+  // Pages that wait in escrow for a quarantine to end are listed under the first tenant, if any.
+  owners[pool.get_escrow()] = {
+      .owner_node = node.name,
+      .owner_incarnation = node.incarnation,
+      .owner_tenant = pool.get_tenants().empty() ? "" : pool.get_tenants().begin()->second.settings.name};
   for (const auto& [borrower, session] : mechanism.lending.get_sessions()) {
     for (const auto& [tenant, lease] : session.get_leases()) {
       owners[lease.owner] = {.owner_node = session.get_borrower_name(),

@@ -125,6 +125,7 @@ std::vector<MoveId> PlacementManager::run_due_work() {
     change_time_ = now;
     adopt_locations();
   }
+  if (needs_apply_) log_failure(apply_config(/*must_fit=*/false), "apply the placement records");
   update_forwarders();
   if (needs_save_) log_failure(save_records(), "save the placement file");
   exchange_with_random_member(now);
@@ -262,6 +263,7 @@ void PlacementManager::adopt_config(Config file, std::shared_ptr<const Config> c
     const std::scoped_lock lock(snapshot_mutex_);
     config_ = std::move(config);
   }
+  needs_apply_ = false;
   records_.adopt_config(file_);
   adopt_locations();
   publish_state();
@@ -270,6 +272,8 @@ void PlacementManager::adopt_config(Config file, std::shared_ptr<const Config> c
 }
 
 Result<> PlacementManager::check_idle() const {
+  if (needs_apply_)
+    return make_error("a moved tenant has not started or stopped yet; see placement_failed in the log");
   if (departures_.empty() && admissions_.empty()) return {};
   return make_error("tenant {:?} is moving; try again later",
                     departures_.empty() ? admissions_.begin()->first : departures_.begin()->first);
@@ -347,7 +351,7 @@ void PlacementManager::remove_tenant(const Move& move) {
 Result<std::string> PlacementManager::admit_tenant(const Move& move, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
   const auto previous = admissions_.find(move.tenant);
-  const bool is_repeated = previous != admissions_.end() && previous->second.arrival.move.id == move.id;
+  const bool is_repeated = previous != admissions_.end() && previous->second.move.id == move.id;
   if (!is_repeated && is_moving(move.tenant))
     return make_error("a tenant {:?} is moving there already", move.tenant);
   TenantOffer offer;
@@ -379,21 +383,21 @@ Result<std::string> PlacementManager::admit_tenant(const Move& move, uint32_t pa
     moving_tenants_ = previous_tenants;
     return tl::unexpected(applied.error());
   }
-  if (!is_repeated) admissions_[move.tenant] = {.arrival = arrival};
+  if (!is_repeated) admissions_[move.tenant] = arrival;
   publish_state();
   return arrival.move.endpoints;
 }
 
 Result<> PlacementManager::record_arrival(const Move& move) {
   const std::scoped_lock lock(mutex_);
-  records_.arrivals[move.tenant] = admissions_.at(move.tenant).arrival;
+  records_.arrivals[move.tenant] = admissions_.at(move.tenant);
   return save_records();
 }
 
 Result<> PlacementManager::discard_arrival(const Move& move) {
   const std::scoped_lock lock(mutex_);
   const auto admission = admissions_.find(move.tenant);
-  const bool is_admitted = admission != admissions_.end() && admission->second.arrival.move.id == move.id;
+  const bool is_admitted = admission != admissions_.end() && admission->second.move.id == move.id;
   const bool is_recorded = std::erase_if(records_.arrivals, [&](const auto& entry) {
                              return entry.second.move.id == move.id;
                            }) > 0;
@@ -411,12 +415,9 @@ Result<> PlacementManager::discard_arrival(const Move& move) {
 
 void PlacementManager::open_endpoint(const Move& move) {
   const std::scoped_lock lock(mutex_);
-  Admission& admission = admissions_.at(move.tenant);
-  settle_arrival(admission.arrival);
+  settle_arrival(admissions_.at(move.tenant));
   partial_value_deadlines_[move.tenant] = Clock::now() + kPartialValueTimeout;
-  const Result<> applied = apply_config(/*must_fit=*/false);
-  admission.is_open = applied.has_value();
-  log_failure(applied, "serve the moved tenant");
+  log_failure(apply_config(/*must_fit=*/false), "serve the moved tenant");
 }
 
 Result<> PlacementManager::confirm_arrival(const Move& move) {
@@ -424,19 +425,18 @@ Result<> PlacementManager::confirm_arrival(const Move& move) {
   if (const auto recorded = records_.arrivals.find(move.tenant);
       recorded != records_.arrivals.end() && recorded->second.move.id == move.id) {
     const Arrival arrival = recorded->second;
-    admissions_[move.tenant] = {.arrival = arrival};
+    admissions_[move.tenant] = arrival;
     // The record keeps the tenant out of this configuration, which so discards the items that have arrived.
     moving_tenants_.erase(move.tenant);
     if (Result<> applied = apply_config(/*must_fit=*/false); !applied) return applied;
     const ListeningSockets sockets = forwarding_.get_sockets(arrival.placement.location.id);
     settle_arrival(arrival);
-    admissions_.at(move.tenant).is_open = apply_config(/*must_fit=*/false, sockets).has_value();
+    // run_due_work retries it, and meanwhile a reload can free the tenant's port.
+    log_failure(apply_config(/*must_fit=*/false, sockets), "serve the moved tenant");
   }
   const auto admission = admissions_.find(move.tenant);
-  if (admission == admissions_.end() || admission->second.arrival.move.id != move.id) return {};
-  // The operator must be able to reload a configuration that frees the tenant's port.
-  if (!admission->second.is_open) log_failure(apply_config(/*must_fit=*/false), "serve the moved tenant");
-  log_failure(save_records(), "save the placement file");
+  if (admission == admissions_.end() || admission->second.move.id != move.id) return {};
+  if (Result<> saved = save_records(); !saved) return saved;
   admissions_.erase(admission);
   adopted_digest_ = 0;
   publish_state();
@@ -453,6 +453,7 @@ void PlacementManager::settle_arrival(const Arrival& arrival) {
 }
 
 Result<> PlacementManager::apply_config(bool must_fit, const ListeningSockets& spare_sockets) {
+  needs_apply_ |= !must_fit;
   return derive_config(file_)
       .and_then([&](const Config& config) {
         Result<Config> fitted = control_.fit_config(config);
@@ -465,6 +466,7 @@ Result<> PlacementManager::apply_config(bool must_fit, const ListeningSockets& s
             const std::scoped_lock lock(snapshot_mutex_);
             config_ = std::move(config);
           }
+          needs_apply_ = false;
           publish_state();
         });
       });
@@ -508,7 +510,7 @@ void PlacementManager::publish_state() {
          .old_listen = placement.old_address ? to_string(placement.old_address->listen) : ""});
   }
   std::map<std::string, Arrival> arrivals = records_.arrivals;
-  for (const auto& [tenant, admission] : admissions_) arrivals[tenant] = admission.arrival;
+  for (const auto& [tenant, admission] : admissions_) arrivals[tenant] = admission;
   for (const auto& [tenant, arrival] : arrivals) {
     const ShardId& id = arrival.placement.location.id;
     ShardRoute& route = routes[id];

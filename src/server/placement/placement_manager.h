@@ -81,10 +81,6 @@ class PlacementManager final : public PlacementHost {
     std::string new_listen;
     std::unique_ptr<TenantEndpoint> endpoint;  // From forward_clients until remove_tenant.
   };
-  struct Admission {
-    Arrival arrival;
-    bool is_open = false;
-  };
 
   // All of these require the mutex.
   Result<> apply_config(bool must_fit, const ListeningSockets& spare_sockets = {});
@@ -108,10 +104,11 @@ class PlacementManager final : public PlacementHost {
   Config file_;
   PlacementRecords records_;
   bool needs_save_;
+  bool needs_apply_ = false;
   std::string saved_text_;  // Of the file, unless a write has failed since.
   // These four are by tenant name.
   std::map<std::string, Departure> departures_;
-  std::map<std::string, Admission> admissions_;
+  std::map<std::string, Arrival> admissions_;  // Until discard_arrival or confirm_arrival has succeeded.
   std::map<std::string, TenantConfig> moving_tenants_;  // Those that have pages here, and no endpoint.
   std::map<std::string, TimePoint> partial_value_deadlines_;
   uint64_t adopted_digest_ = 0;  // Of the directory.
