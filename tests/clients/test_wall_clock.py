@@ -13,6 +13,11 @@ HOUR_SECONDS = 3600
 pytestmark = pytest.mark.skipif(is_sanitizer_build(), reason="libfaketime crashes in a sanitizer's initialization")
 
 
+def preload_faketime(patch):
+    patch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+    patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+
+
 @pytest.fixture
 def stepped_tenant(fleet, tmp_path, monkeypatch):
     """Returns a client, and a function that sets the offset of its server's wall clock."""
@@ -26,10 +31,9 @@ def stepped_tenant(fleet, tmp_path, monkeypatch):
     set_clock_offset(0)
     server = fleet.add_server("a", make_tenant("shop", "8MiB"))
     with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+        preload_faketime(patch)
         patch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset_path))
         patch.setenv("FAKETIME_NO_CACHE", "1")
-        patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
         fleet.start()
     return server.connect("shop"), set_clock_offset
 
@@ -56,3 +60,21 @@ def test_step_forward_expires_nothing(stepped_tenant):
     set_clock_offset(2 * HOUR_SECONDS)
     assert len(client.get_many(["relative", "absolute", "flushed"])) == 3
     assert abs(client.stats()[b"time"] - time.time()) < HOUR_SECONDS
+
+
+@pytest.mark.parametrize("offset_seconds", [-HOUR_SECONDS, HOUR_SECONDS])
+def test_a_moved_tenant_keeps_its_clock(fleet, monkeypatch, offset_seconds):
+    source = fleet.add_server("source", make_tenant("shop", "8MiB"), trading={"lease_term": "60s"})
+    fleet.start()
+    fleet.add_server("skewed", make_tenant("other", "8MiB"), trading={"lease_term": "60s"})
+    with monkeypatch.context() as patch:
+        preload_faketime(patch)
+        patch.setenv("FAKETIME", f"{offset_seconds:+}")
+        fleet.start()
+    client = source.connect("shop")
+    client.set("lasting", b"1", expire=HOUR_SECONDS // 2)
+    client.set("brief", b"1", expire=2)
+    source.run_command("move", "shop", "--to", "skewed")
+    client.set("absolute", b"1", expire=int(time.time()) + HOUR_SECONDS // 2)
+    wait_until(lambda: client.get("brief") is None, "the expiry")
+    assert client.get_many(["lasting", "absolute"]) == {"lasting": b"1", "absolute": b"1"}

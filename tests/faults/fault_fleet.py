@@ -26,6 +26,7 @@ class FaultFleet(Fleet):
         self.page_bytes = page_bytes
         self.seeds: list[Server] = []  # By default, the first servers.
         self.proxy = FaultProxy()
+        self.is_transparent = False  # That of the proxy.
         self.ledger_checker = LedgerChecker()
         self._trading = trading
         self._unpolled_servers: set[Server] = set()
@@ -62,7 +63,7 @@ class FaultFleet(Fleet):
     def start(self) -> None:
         self.proxy.start_routes([
             (split_address(server.config["node"]["peer_advertise"])[1], split_address(server.peer_address)[1])
-            for server in self.servers])
+            for server in self.servers], self.is_transparent)
         super().start()
         for server in self.servers:
             self._register_incarnation(server)

@@ -10,6 +10,7 @@ from support.processes import BINARY_DIRECTORY, start_process
 
 Link = tuple[int, int]  # The source and the destination.
 
+UNKNOWN_SERVER = -1
 CLEARTEXT_MARKER = "#chunk#:"  # history::kChunkMarker
 
 
@@ -19,9 +20,9 @@ class FaultProxy:
                                       stdout=subprocess.PIPE, text=True)
         self._active_faults: list[tuple[list[Link], dict[str, Any]]] = []
 
-    def start_routes(self, routes: list[tuple[int, int]]) -> None:
-        """`routes` has each server's advertised port and listening port."""
-        self._run_command("start_routes", routes=routes)
+    def start_routes(self, routes: list[tuple[int, int]], is_transparent: bool = False) -> None:
+        """`routes` has each server's advertised port and listening port. See Route in proxy.h."""
+        self._run_command("start_routes", routes=routes, is_transparent=is_transparent)
 
     def replace_keys(self, keys: list[str]) -> None:
         """`keys` are all the cluster keys that servers will use, at most two."""

@@ -19,11 +19,16 @@ def _get_pages(extent: dict[str, Any]) -> range:
     return range(extent["first_page"], extent["first_page"] + extent["page_count"])
 
 
+def _is_lent(ledger: Ledger, extent: dict[str, Any]) -> bool:
+    """A tenant that has moved to its lender keeps its lease there."""
+    return bool(extent["owner_incarnation"] != ledger["incarnation"] or extent.get("leased"))
+
+
 def get_lent_pages(ledger: Ledger) -> list[Lease]:
     return [
         Lease(ledger["incarnation"], page, extent["epoch"], extent["owner_incarnation"], extent["owner_tenant"])
         for extent in ledger["extents"]
-        if extent["owner_incarnation"] != ledger["incarnation"]
+        if _is_lent(ledger, extent)
         for page in _get_pages(extent)
     ]
 
@@ -85,7 +90,7 @@ class LedgerChecker:
     def _check_floors(ledger: Ledger) -> None:
         local_pages: Counter[str] = Counter()
         for extent in ledger["extents"]:
-            if extent["owner_incarnation"] == ledger["incarnation"]:
+            if not _is_lent(ledger, extent):
                 local_pages[extent["owner_tenant"]] += extent["page_count"]
         for tenant in ledger["tenants"]:
             assert local_pages[tenant["name"]] >= tenant["floor_pages"], (

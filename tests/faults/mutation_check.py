@@ -213,6 +213,20 @@ MUTATIONS = [
              "host_.add_items(std::move(replies.items), [] {});", ["warming_test"]),
     Mutation("durable end of warming", "src/migration/warming/warmer.cpp",
              "set_phase(Phase::kEnding);", "set_phase(Phase::kEnded);", ["warming_test"]),
+    Mutation("append-only segments during a move", "src/cache/log/log.cpp", " || is_append_only_", "", ["move_test"]),
+    Mutation("version check of a copied slot", "src/cache/manifest/slot_copier.cpp",
+             "used.version.sequence != 0 && used.version == sent_slots_[get_image_slot(used.slot)].version",
+             "used.version.sequence != 0 && sent_slots_[get_image_slot(used.slot)].version.sequence != 0",
+             ["move_test"]),
+    Mutation("departure record", "src/migration/move/move_source.cpp",
+             "return host_.record_departure(move_);", "return Result<>();", ["move_test"]),
+    Mutation("erasure of the departure record before an abort", "src/migration/move/move_source.cpp",
+             "return host_.erase_departure(move);", "return std::ignore = host_.erase_departure(move), Result<>();",
+             ["move_test"]),
+    Mutation("empty start after a restart of the source", "src/migration/move/move_destination.cpp",
+             "verdict->outcome == Outcome::kCommitted && restored", "!is_aborted && restored", ["move_test"]),
+    Mutation("query after a lost verdict", "src/migration/move/move_destination.cpp",
+             "if (!reception.is_prepared()) verdict", "if (!verdict) verdict", ["move_test"]),
 ]
 
 

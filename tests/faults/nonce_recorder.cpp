@@ -1,6 +1,6 @@
 // A library for LD_PRELOAD that records every encryption by libipsec-mb. At exit it prints their number, and
 // how many used the key and the nonce of an earlier one for another plaintext. The records pass through an
-// execve, in the file that NONCE_RECORD_FILE names.
+// execve, in the file that NONCE_RECORD_FILE names. The final ones are in that path with ".exit" appended.
 #include <dlfcn.h>
 #include <intel-ipsec-mb.h>
 #include <unistd.h>
@@ -36,14 +36,15 @@ struct EncryptionRecords {
       tags[record.substr(0, kKeyAndNonceBytes)] = record.substr(kKeyAndNonceBytes);
   }
 
-  void save_records() {
+  void save_records(const char* path_suffix = "") {
     const std::lock_guard lock(mutex);
-    std::ofstream file(get_record_path());
+    std::ofstream file(get_record_path() + std::string(path_suffix));
     file << encryption_count << ' ' << reuse_count << '\n';
     for (const auto& [key_and_nonce, tag] : tags) file << key_and_nonce << tag;
   }
 
   ~EncryptionRecords() {
+    if (*get_record_path() != '\0') save_records(".exit");
     std::fprintf(stderr, "encryptions=%zu nonce_reuses=%zu\n", encryption_count, reuse_count);
   }
 };

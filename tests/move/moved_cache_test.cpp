@@ -199,6 +199,26 @@ TEST(MovedCacheTest, AReleaseOfRemotePagesEndsAndUnknownPagesAreReturned) {
   EXPECT_EQ(count_hits(client, 0, 3000, 300), 3000);
 }
 
+// A copier that has listed the slot can have read it while it held other bytes.
+TEST(MovedCacheTest, ASegmentThatReturnsToItsSlotHasAnotherVersion) {
+  const PageArena arena(kMinPageBytes, 4);
+  ReclamationEpochs epochs(1);
+  Log log(Geometry(kMinPageBytes, 4), arena, epochs, std::array<PageIndex, 1>{0}, 1);
+  ASSERT_TRUE(log.open_segment({}, 100));
+  Segment& segment = *log.try_reserve({}, 100, 100).segment;
+  EXPECT_EQ(log.list_local_slots().used_slots.at(0).version.sequence, 0);
+  log.close_segment(segment);
+  const UsedSlot first = log.list_local_slots().used_slots.at(0);
+  EXPECT_NE(first.version.sequence, 0);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(log.move_segment(segment, 0));
+    log.reclaim_slots();
+  }
+  const UsedSlot second = log.list_local_slots().used_slots.at(0);
+  EXPECT_EQ(second.slot, first.slot);
+  EXPECT_NE(second.version, first.version);
+}
+
 TEST(MovedCacheTest, ChangesOutsideTheImageAreRefused) {
   const PageArena arena(kMinPageBytes, 4);
   const std::array<PageIndex, 2> image_pages{3, 1};

@@ -1,4 +1,5 @@
-"""No key and nonce encrypt two plaintexts, under racing clients, flushes, uploads, moves, replicas and upgrades."""
+"""No key and nonce encrypt two plaintexts, under racing clients, flushes, uploads, recalls, replicas, upgrades and
+moves of a tenant."""
 
 import re
 import time
@@ -8,6 +9,7 @@ import pytest
 
 from faults.fault_fleet import find_busiest_lender
 from faults.racing_fleet import RacingFleet
+from move.interrupted_moves import MovingFleet, try_move
 from support.processes import BINARY_DIRECTORY, is_sanitizer_build, wait_until
 from upgrade.interrupted_upgrades import try_upgrade
 
@@ -18,11 +20,19 @@ pytestmark = [
 ]
 
 
+KEY_AND_NONCE_BYTES = 44
+TAG_BYTES = 16
+
+
+def record_nonces(server):
+    server.command_prefix = ["env", f"LD_PRELOAD={BINARY_DIRECTORY / 'libnonce_recorder.so'}",
+                             f"NONCE_RECORD_FILE={server.config_path.with_suffix('.nonces')}"]
+
+
 def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
     with RacingFleet(tmp_path, lease_term_seconds=1) as fleet:
         for borrower in fleet.borrowers:
-            borrower.command_prefix = ["env", f"LD_PRELOAD={BINARY_DIRECTORY / 'libnonce_recorder.so'}",
-                                       f"NONCE_RECORD_FILE={borrower.config_path.with_suffix('.nonces')}"]
+            record_nonces(borrower)
         fleet.start()
         with fleet.start_clients(preload=True, clients=3, flush_interval="6s") as history:
             for lender, pause_seconds in zip(fleet.lenders, (0.02, 0.3, 2.3)):
@@ -50,3 +60,22 @@ def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
             assert borrower.config_path.with_suffix(".nonces").exists(), "the recorder has seen no execve"
             encryption_count += int(counts[1])
         assert encryption_count > 2000
+
+
+def test_the_homes_of_a_moving_tenant_share_no_nonce(tmp_path):
+    with MovingFleet(tmp_path, lease_term_seconds=20) as fleet:
+        for server in fleet.servers:
+            record_nonces(server)
+        fleet.start()
+        with fleet.start_clients() as history:
+            for index in (1, 0, 2):
+                history.wait_for_count("server_memtide_remote_hits", 100)
+                wait_until(lambda: try_move(fleet.wait_for_home(), fleet.servers[index]), "a move")
+            history.wait_for_count("server_memtide_remote_hits", 100)
+    tags = {}
+    for server in fleet.servers:
+        counts, _, records = server.config_path.with_suffix(".nonces.exit").read_bytes().partition(b"\n")
+        assert records and int(counts.split()[1]) == 0
+        for offset in range(KEY_AND_NONCE_BYTES, len(records), KEY_AND_NONCE_BYTES + TAG_BYTES):
+            tag = records[offset:offset + TAG_BYTES]
+            assert tags.setdefault(records[offset - KEY_AND_NONCE_BYTES:offset], tag) == tag

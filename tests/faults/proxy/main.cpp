@@ -27,7 +27,8 @@ json run_command(Proxy& proxy, const json& command) {
   const std::string name = command.at("command");
   if (name == "start_routes") {
     std::vector<Route> routes;
-    for (const json& ports : command.at("routes")) routes.push_back({ports.at(0), ports.at(1)});
+    for (const json& ports : command.at("routes"))
+      routes.push_back({ports.at(0), ports.at(1), command.at("is_transparent")});
     if (const Result<> started = proxy.start_routes(routes); !started) return {{"error", started.error()}};
   } else if (name == "add_incarnation") {
     proxy.get_links().add_incarnation(command.at("incarnation"), command.at("server"));

@@ -130,6 +130,7 @@ bool Proxy::TlsSocket::send_all(std::string_view plaintext) {
 
 void Proxy::serve_connection(Socket client_socket, int server_index) {
   client_socket.disable_nagle();
+  if (routes_[server_index].is_transparent) return pass_connection(client_socket, server_index);
   auto client = std::make_unique<TlsSocket>(std::move(client_socket), keys_);
   const std::string first_frame = client->receive_some();
   if (first_frame.size() != sizeof(Hello)) return;
@@ -153,6 +154,25 @@ void Proxy::serve_connection(Socket client_socket, int server_index) {
   }
   const std::jthread replies([&] { forward_stream(*connection, /*is_toward_server=*/false, {}); });
   forward_stream(*connection, /*is_toward_server=*/true, first_frame);
+}
+
+void Proxy::pass_connection(const Socket& client, int server_index) {
+  const Result<Socket> server = Socket::connect_tcp({"127.0.0.1", routes_[server_index].server_port}, {});
+  if (!server) return;
+  const auto pass_bytes = [&](const Socket& input, const Socket& output, Link link) {
+    std::vector<char> buffer(kBufferBytes);
+    for (bool is_open = true; is_open;) {
+      const std::string_view bytes(buffer.data(), input.receive_some(buffer));
+      std::this_thread::sleep_for(links_.wait_until_unblocked(link).delay);
+      is_open = !bytes.empty() && output.send_all(bytes);
+    }
+    shutdown(output.get_descriptor(), SHUT_WR);
+  };
+  const std::jthread replies([&] {
+    pass_bytes(*server, client, {server_index, kUnknownServer});
+    shutdown(client.get_descriptor(), SHUT_RD);
+  });
+  pass_bytes(client, *server, {kUnknownServer, server_index});
 }
 
 std::optional<LinkFault> Proxy::wait_for_link(const Connection& connection, bool is_toward_server,

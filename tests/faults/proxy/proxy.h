@@ -18,6 +18,8 @@ namespace memtide::fault_proxy {
 struct Route {
   uint16_t advertised_port = 0;
   uint16_t server_port = 0;
+  // TLS passes through, as forwarded clients need. The source of each connection is then kUnknownServer.
+  bool is_transparent = false;
 };
 
 class Proxy {
@@ -73,6 +75,7 @@ class Proxy {
 
   void accept_connections(const Socket& listener, int server_index);
   void serve_connection(Socket client_socket, int server_index);
+  void pass_connection(const Socket& client, int server_index);
   void forward_stream(Connection& connection, bool is_toward_server, std::string buffer);
   // Delays `buffer`, and searches it for cleartext. Returns nullopt if the connection has been reset.
   std::optional<LinkFault> wait_for_link(const Connection& connection, bool is_toward_server,
