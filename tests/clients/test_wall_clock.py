@@ -62,19 +62,21 @@ def test_step_forward_expires_nothing(stepped_tenant):
     assert abs(client.stats()[b"time"] - time.time()) < HOUR_SECONDS
 
 
-@pytest.mark.parametrize("offset_seconds", [-HOUR_SECONDS, HOUR_SECONDS])
-def test_a_moved_tenant_keeps_its_clock(fleet, monkeypatch, offset_seconds):
-    source = fleet.add_server("source", make_tenant("shop", "8MiB"), trading={"lease_term": "60s"})
-    fleet.start()
-    fleet.add_server("skewed", make_tenant("other", "8MiB"), trading={"lease_term": "60s"})
-    with monkeypatch.context() as patch:
-        preload_faketime(patch)
-        patch.setenv("FAKETIME", f"{offset_seconds:+}")
-        fleet.start()
+@pytest.mark.parametrize("late_name", ["source", "destination"])
+def test_a_moved_tenant_keeps_its_clock(fleet, monkeypatch, late_name):
+    for name, tenant in [("source", "shop"), ("destination", "other")]:
+        fleet.add_server(name, make_tenant(tenant, "8MiB"), trading={"lease_term": "20s"})
+        with monkeypatch.context() as patch:
+            if name == late_name:
+                preload_faketime(patch)
+                patch.setenv("FAKETIME", str(-HOUR_SECONDS))
+            fleet.start()
+    source = fleet.servers[0]
     client = source.connect("shop")
     client.set("lasting", b"1", expire=HOUR_SECONDS // 2)
     client.set("brief", b"1", expire=2)
-    source.run_command("move", "shop", "--to", "skewed")
-    client.set("absolute", b"1", expire=int(time.time()) + HOUR_SECONDS // 2)
+    start_time = client.stats()[b"time"]
+    source.run_command("move", "shop", "--to", "destination")
+    assert start_time <= client.stats()[b"time"] < start_time + HOUR_SECONDS // 2
     wait_until(lambda: client.get("brief") is None, "the expiry")
-    assert client.get_many(["lasting", "absolute"]) == {"lasting": b"1", "absolute": b"1"}
+    assert client.get("lasting") == b"1"

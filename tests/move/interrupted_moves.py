@@ -26,15 +26,17 @@ MAX_VALUE_BYTES = 300_000
 
 
 class MovingFleet(FaultFleet):
-    """The tenant needs several times its size, and each server can lend to it. Clients use its first address."""
+    """The tenant needs several times its size, and also borrows from its later homes. Clients use its first address."""
 
     def __init__(self, directory: Path, lease_term_seconds: float) -> None:
         super().__init__(directory, 32 * 1024, lease_term=f"{lease_term_seconds}s", read_timeout="10s")
         self.is_transparent = True
         tenant = self.make_tenant(TENANT, 40, 24) | {"max_value_size": f"{MAX_VALUE_BYTES + 4096}B"}
-        self.add_proxied_server(tenant, self.make_tenant("idle", 200, 24))
-        for _ in range(2):
-            self.add_proxied_server(self.make_tenant("idle", 300, 24))
+        self.add_proxied_server(tenant)
+        self.add_proxied_server(self.make_tenant("idle", 60, 24))
+        self.add_proxied_server(self.make_tenant("idle", 60, 24))
+        self.homes = list(self.servers)
+        self.add_proxied_server(self.make_tenant("idle", 400, 24))
 
     def __enter__(self) -> "MovingFleet":
         return self
@@ -91,7 +93,7 @@ def run_interrupted_moves(directory: Path, round_count: int, seed: int, max_faul
             for fault_name, affects_source in itertools.islice(cases, round_count):
                 source = fleet.wait_for_home()
                 history.wait_for_count("server_memtide_remote_hits", 20)
-                destination = generator.choice([server for server in fleet.servers if server != source])
+                destination = generator.choice([server for server in fleet.homes if server != source])
                 placements = read_placements(source)
                 with fleet.proxy.inject_fault(fleet.get_inbound_links(destination), delay_ms=LINK_DELAY_MS):
                     command = executor.submit(try_move, source, destination)

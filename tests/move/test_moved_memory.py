@@ -10,7 +10,7 @@ from support.processes import wait_until
 from support.values import make_incompressible_value
 
 # A stall of a quarter of the lease term would abort a move.
-LONG_TIMEOUTS = {"lease_term": "60s", "read_timeout": "10s"}
+LONG_TIMEOUTS = {"lease_term": "20s", "read_timeout": "10s"}
 
 
 def move_tenant(source, tenant, destination):

@@ -23,6 +23,13 @@ constexpr int kLatenciesPerTimeout = 6;
 constexpr uint32_t kMaxDelta = 1'000'000;
 constexpr int kNumberShift = 8;  // Keeps numbers far from overflow.
 
+// If `get k k` returns one value, its reply does not say which of the two lookups has missed.
+bool is_in_last_retrieval(std::span<const Request> batch, uint32_t key_index) {
+  while (batch.back().key_index != key_index && batch.back().extends_previous)
+    batch = batch.first(batch.size() - 1);
+  return batch.back().key_index == key_index;
+}
+
 }  // namespace
 
 Workload::Workload(const Options& options, TenantHistory& history, uint32_t client_index, bool is_meta_client)
@@ -171,7 +178,8 @@ Request Workload::make_racing_request(const std::vector<Request>& batch) {
   }
   request.is_noreply = !is_retrieval(command) && !request.is_oversized && draw_percent(15);
   request.extends_previous = is_plain_read(command) && !batch.empty() &&
-                             batch.back().operation.command == command && draw_percent(70);
+                             batch.back().operation.command == command && draw_percent(70) &&
+                             !is_in_last_retrieval(batch, key_index);
   if (sends_meta_flags_ && draw_percent(options_.meta_flags_percent)) add_meta_flag(request);
   return request;
 }
