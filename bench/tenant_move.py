@@ -6,6 +6,7 @@ that a move loses is its cost in database reads, relative to a cold start.
 
 import argparse
 import json
+import re
 import tempfile
 import time
 from pathlib import Path
@@ -50,6 +51,7 @@ def measure_moves(fleet: Fleet, arguments: argparse.Namespace) -> None:
             result = measure_move(homes[0], homes[1], history)
             print(json.dumps(result | {"sampled_misses": count_misses(first, indexes, arguments.value_bytes)}),
                   flush=True)
+            print(re.findall("move_committing (.*)", homes[0].read_log())[-1], flush=True)
             homes.reverse()
 
 

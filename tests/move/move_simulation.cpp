@@ -84,6 +84,7 @@ class MoveSimulation::Process final : public MoveEnvironment,
     return run_step() && simulation.servers_.at(index).disk.departure == id;
   }
   Result<> hold_clients(const Move& /*move*/) override {
+    if (simulation.random_() % 8 == 0) return make_error("a client has delayed writes");
     apply_step([&] { clients = Clients::kHeld; });
     return {};
   }

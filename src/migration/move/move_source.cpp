@@ -1,5 +1,6 @@
 #include "migration/move/move_source.h"
 
+#include "base/log.h"
 #include "serialization/state_codec.h"
 
 namespace memtide {
@@ -11,6 +12,8 @@ using Outcome = MoveVerdict::Outcome;
 // little.
 constexpr Duration kShortRoundTime = std::chrono::milliseconds(20);
 constexpr int kMaxSlowRoundCount = 3;
+constexpr int kMaxHoldAttempts = 20;
+constexpr Duration kHoldRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kConfirmationPollInterval = std::chrono::milliseconds(10);
 
 // The steps before the commit. The destructor undoes what they have done to the cache and the clients.
@@ -31,7 +34,7 @@ class Transfer {
         .and_then([&] { return send_round(); })
         .and_then([&] { return send_request(MoveFrameType::kPrepare, {}); })
         .and_then([&](std::string_view) { return host_.record_departure(move_); })
-        .and_then([&] { return send_further_rounds(); })
+        .and_then([&] { return hold_clients(); })
         .and_then([&] { return send_snapshot(); });
   }
 
@@ -81,23 +84,37 @@ class Transfer {
     }
   }
 
+  // The tenant serves between two attempts, so each follows rounds of its own.
+  Result<> hold_clients() {
+    for (int attempt = 1;; ++attempt) {
+      if (Result<> sent = send_further_rounds(); !sent) return sent;
+      summary_.copy_time = get_elapsed_time();
+      Result<> held = host_.hold_clients(move_);
+      holds_clients_ = held.has_value();
+      if (held || attempt == kMaxHoldAttempts || !environment_.sleep_for(kHoldRetryDelay)) return held;
+    }
+  }
+
   Result<> send_snapshot() {
-    summary_.copy_time = environment_.get_time() - start_time_;
-    return host_.hold_clients(move_)
-        .and_then([&] {
-          holds_clients_ = true;
-          return tenant_->take_snapshot();
-        })
-        .and_then([&](const DepartingTenant::Snapshot& snapshot) {
-          pause_deadline_ = environment_.get_time() + timeouts_.pause;
-          summary_.item_count = snapshot.item_count;
-          Result<> result = reserve_pages(snapshot.page_count);
-          for (const std::string& changes : snapshot.changes)
-            result = result.and_then([&] { return send_changes(changes); });
-          return result.and_then(
-              [&] { return send_request(MoveFrameType::kRestore, {.state = snapshot.state}); });
-        })
-        .map([](std::string_view) {});
+    const Duration hold_end_time = get_elapsed_time();
+    const Result<DepartingTenant::Snapshot> snapshot = tenant_->take_snapshot();
+    if (!snapshot) return tl::unexpected(snapshot.error());
+    const Duration snapshot_end_time = get_elapsed_time();
+    const uint64_t earlier_bytes = summary_.byte_count;
+    pause_deadline_ = environment_.get_time() + timeouts_.pause;
+    summary_.item_count = snapshot->item_count;
+    Result<> result = reserve_pages(snapshot->page_count);
+    for (const std::string& changes : snapshot->changes)
+      result = result.and_then([&] { return send_changes(changes); });
+    return result.and_then([&] { return send_request(MoveFrameType::kRestore, {.state = snapshot->state}); })
+        .map([&](std::string_view) {
+          log_event(
+              LogLevel::kInfo, "move_committing",
+              "tenant={:?} hold_seconds={:.3f} snapshot_seconds={:.3f} restore_seconds={:.3f} final_bytes={}",
+              move_.tenant, to_seconds(hold_end_time - summary_.copy_time),
+              to_seconds(snapshot_end_time - hold_end_time),
+              to_seconds(get_elapsed_time() - snapshot_end_time), summary_.byte_count - earlier_bytes);
+        });
   }
 
   Result<> reserve_pages(uint32_t page_count) {
@@ -132,6 +149,7 @@ class Transfer {
     return fmt::format("the connection to server {:?} failed: {}", move_.destination_name, error);
   }
 
+  Duration get_elapsed_time() const { return environment_.get_time() - start_time_; }
   TimePoint get_deadline() const {
     return pause_deadline_.value_or(environment_.get_time() + timeouts_.reply);
   }

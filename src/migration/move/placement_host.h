@@ -43,7 +43,7 @@ class PlacementHost {
   // True if that record exists, or may exist on disk.
   virtual bool has_departure(MoveId id) = 0;
   // After a success, no request of the tenant runs or is acknowledged until one of the next two is called.
-  // After an error the tenant serves.
+  // After an error the tenant serves, and the call may be repeated.
   virtual Result<> hold_clients(const Move& move) = 0;
   virtual void resume_clients(const Move& move) = 0;
   // Passes the held connections and all later ones to the destination. The cache still exists.
