@@ -1,20 +1,12 @@
 """What a move does with a tenant's local and borrowed memory, under checked load and with faults."""
 
-import json
-
 from faults.history_run import HistoryRun
 from faults.ledger_checks import get_borrowed_pages, is_ownership_exact
 from move.interrupted_moves import run_interrupted_moves
 from support.fleet import make_tenant
+from support.moves import add_server, move_tenant
 from support.processes import wait_until
 from support.values import make_incompressible_value
-
-# A stall of a quarter of the lease term would abort a move.
-LONG_TIMEOUTS = {"lease_term": "20s", "read_timeout": "10s"}
-
-
-def move_tenant(source, tenant, destination):
-    return json.loads(source.run_command("move", tenant, "--to", destination.name, "--json").stdout)
 
 
 def store_items(server, prefix, count):
@@ -38,16 +30,15 @@ def list_borrowed_pages(server):
 
 
 def test_borrowed_pages_and_the_reservation_stay_through_moves_also_to_the_lender(fleet):
-    first = fleet.add_server("first", make_tenant("shop", "8MiB", floor="8MiB", max_remote="24MiB"),
-                             trading=LONG_TIMEOUTS)
-    second = fleet.add_server("second", make_tenant("fixed", "8MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
-    lender = fleet.add_server("lender", make_tenant("archive", "32MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
+    first = add_server(fleet, "first", make_tenant("shop", "8MiB", floor="8MiB", max_remote="24MiB"))
+    second = add_server(fleet, "second", make_tenant("fixed", "8MiB", floor="8MiB"))
+    lender = add_server(fleet, "lender", make_tenant("archive", "32MiB", floor="8MiB"))
     fleet.start()
     first.post_reservation("shop", "32MiB", "1h")
     wait_until(lambda: first.get_tenant_status("shop")["remote_pages"] >= 20, "remote pages")
     items = store_items(first, "first", 3000)
     pages = list_borrowed_pages(first)
-    move_tenant(first, "shop", second)
+    move_tenant("shop", first, second)
     assert list_borrowed_pages(second) >= pages
     assert second.get_tenant_status("shop")["reserved_pages"] == 32
     assert_items_are_kept(first, second, items)
@@ -55,37 +46,35 @@ def test_borrowed_pages_and_the_reservation_stay_through_moves_also_to_the_lende
     # The further uploads go to pages that have had another server's writes.
     for source, destination in [(second, lender), (lender, first)]:
         items |= store_items(first, source.name, 500)
-        move_tenant(source, "shop", destination)
+        move_tenant("shop", source, destination)
         assert_items_are_kept(first, destination, items)
     wait_until(lambda: is_ownership_exact(server.get_ledger() for server in fleet.servers), "exact ownership")
     fleet.wait_until_exact()
 
 
 def test_a_tenant_with_more_local_pages_than_its_size_arrives_whole(fleet):
-    source = fleet.add_server("source", make_tenant("shop", "8MiB"), make_tenant("archive", "40MiB", floor="8MiB"),
-                              trading=LONG_TIMEOUTS)
+    source = add_server(fleet, "source", make_tenant("shop", "8MiB"), make_tenant("archive", "40MiB", floor="8MiB"))
     fleet.start()
     source.post_reservation("shop", "32MiB", "1h")
     wait_until(lambda: source.get_tenant_status("shop")["local_pages"] >= 32, "the other tenant's pages")
     items = store_items(source, "item", 5000)
-    destination = fleet.add_server("destination", make_tenant("archive", "64MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
+    destination = add_server(fleet, "destination", make_tenant("archive", "64MiB", floor="8MiB"))
     fleet.start()
-    assert move_tenant(source, "shop", destination)["item_count"] == len(items)
+    move_tenant("shop", source, destination)
     wait_until(lambda: destination.get_status()["total_pages"] == 64 + 8, "the destination's configured pool")
     assert destination.get_tenant_status("shop")["evicted_items"] == 0
     assert_items_are_kept(source, destination, items)
 
 
 def test_moves_under_load_lose_no_item_and_no_reply(fleet):
-    first = fleet.add_server("first", make_tenant("shop", "64MiB", max_remote="0B", floor="64MiB"),
-                             trading=LONG_TIMEOUTS)
-    second = fleet.add_server("second", make_tenant("other", "8MiB"), node={"worker_threads": 3}, trading=LONG_TIMEOUTS)
+    first = add_server(fleet, "first", make_tenant("shop", "64MiB", max_remote="0B", floor="64MiB"))
+    second = add_server(fleet, "second", make_tenant("other", "8MiB"), worker_threads=3)
     fleet.start()
     with HistoryRun(first.get_tenant_config("shop")["listen"], keys=2000, clients=4, rate=4000, no_losses=True,
                     no_ttls=True, filler_percent=0) as history:
         for source, destination in [(first, second), (second, first), (first, second)]:
             history.wait_for_count("hits", 500)
-            move_tenant(source, "shop", destination)
+            move_tenant("shop", source, destination)
         history.wait_for_count("hits", 500)
     assert history.get_window().counts["lost_replies"] == 0
 

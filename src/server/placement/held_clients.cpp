@@ -12,9 +12,6 @@ using Context = ControlLoop::Context;
 // A connection that sends a chain for longer is closed.
 constexpr Duration kMaxDownloadWait = std::chrono::milliseconds(50);
 
-constexpr int kMaxHoldAttempts = 20;
-constexpr Duration kHoldRetryDelay = std::chrono::milliseconds(200);
-
 // At the new home, a write could replace that chain before the connection arrives.
 bool is_sending_chain(const SavedConnection& connection) {
   return connection.session.download && connection.session.download->chain_id;
@@ -29,7 +26,9 @@ auto run_paused(ControlLoop& control, const std::string& tenant, Function functi
   });
 }
 
-Result<> try_hold_clients(ControlLoop& control, const std::string& tenant) {
+}  // namespace
+
+Result<> hold_tenant_clients(ControlLoop& control, const std::string& tenant) {
   const TimePoint start_time = Clock::now();
   // Returns true once the endpoint is frozen.
   const auto poll_endpoint = [&](TenantEndpoint& endpoint, bool& is_held) -> Result<bool> {
@@ -54,14 +53,6 @@ Result<> try_hold_clients(ControlLoop& control, const std::string& tenant) {
     if (is_frozen == false) continue;
     if (!is_frozen) resume_tenant_clients(control, tenant);
     return is_frozen.map([](bool) {});
-  }
-}
-
-}  // namespace
-
-Result<> hold_tenant_clients(ControlLoop& control, const std::string& tenant) {
-  for (int attempt = 1;; ++attempt, std::this_thread::sleep_for(kHoldRetryDelay)) {
-    if (Result<> held = try_hold_clients(control, tenant); held || attempt == kMaxHoldAttempts) return held;
   }
 }
 
