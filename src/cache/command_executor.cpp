@@ -131,7 +131,8 @@ void CommandExecutor::promote_item(const Operation& operation, const Lookup& loo
     const Lookup locked = finder_.search_buckets(operation, /*is_locked=*/true, result.item);
     if (!locked.is_found() || !locked.entry.has_address_of(lookup.entry) || result.item.chain != item.chain)
       return;
-    Decision decision{.result = result, .action = Decision::Action::kWrite};
+    Decision decision{result};
+    decision.action = Decision::Action::kWrite;
     Write write{.operation = operation, .lookup = locked, .decision = decision, .is_promotion = true};
     status = writer_.write_item(write);
     guard.unlock();

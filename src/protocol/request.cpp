@@ -16,9 +16,9 @@ void RequestBatch::add_slot() {
 
 OperationOptions& RequestBatch::add_options() {
   if (option_count_ == options_.size()) {
-    options_.emplace_back();
+    options_.push_back(std::make_unique<OperationOptions>());
   }
-  return *std::construct_at(&options_[option_count_++]);
+  return *options_[option_count_++] = default_options_;
 }
 
 std::string& RequestBatch::add_key_storage() {

@@ -112,9 +112,10 @@ class RequestBatch {
   size_t slot_count_ = 0;  // The size of the next two vectors.
   std::vector<Request> requests_;
   std::vector<Operation> operations_;
-  // Operations point to these elements, which a deque never moves. They outlive clear(), to be reused.
-  std::deque<OperationOptions> options_;
+  // Operations point to these elements, which never move. They outlive clear(), to be reused.
+  std::vector<std::unique_ptr<OperationOptions>> options_;
   std::deque<std::string> keys_;
+  OperationOptions default_options_;  // A copy is faster than the `rep stos` of GCC's constructor.
   size_t option_count_ = 0;
   size_t key_count_ = 0;
   std::array<OperationResult, 16> results_;

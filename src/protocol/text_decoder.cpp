@@ -20,22 +20,29 @@ constexpr std::string_view kBadExpiry = "CLIENT_ERROR invalid exptime argument";
 
 // The arguments of a command other than a retrieval.
 struct Arguments {
-  explicit Arguments(std::string_view text) {
-    for (auto token = take_token(text); !token.empty() && count < tokens.size();
-         token = take_short_token(text)) {
-      tokens[count++] = token;
-    }
-    has_noreply = count > 0 && tokens[count - 1] == "noreply";
-  }
+  // Each token is stored once, since GCC would clear the array with a slow `rep stos`.
+  [[gnu::always_inline]] explicit Arguments(std::string_view text)
+      : tokens{count_token(take_token(text)),       count_token(take_short_token(text)),
+               count_token(take_short_token(text)), count_token(take_short_token(text)),
+               count_token(take_short_token(text)), count_token(take_short_token(text)),
+               count_token(take_short_token(text))} {}
 
   // True if there are `required_count` arguments and at most one more, for noreply.
   bool has_count(size_t required_count) const {
     return count == required_count || count == required_count + 1;
   }
 
-  std::array<std::string_view, 7> tokens;  // One more than `cas` takes.
   size_t count = 0;
   bool has_noreply = false;
+  std::array<std::string_view, 7> tokens;  // One more than `cas` takes. Those from `count` on are empty.
+
+ private:
+  [[gnu::always_inline]] std::string_view count_token(std::string_view token) {
+    if (token.empty()) return {};
+    ++count;
+    has_noreply = token == "noreply";
+    return token;
+  }
 };
 
 // Returns the offset of the first key that is too long, or npos. Looks at one window per kMaxKeyBytes instead

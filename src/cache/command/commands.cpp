@@ -151,6 +151,8 @@ void decide_store(const Context& context) {
 
 // As in memcached, white space may precede the number, and white space or a NUL byte ends it.
 bool parse_number(std::string_view value, uint64_t& number) {
+  const auto [parsed_end, error] = std::from_chars(value.begin(), value.end(), number);
+  if (error == std::errc() && parsed_end == value.end()) return true;
   const auto* first = std::ranges::find_if_not(value, absl::ascii_isspace);
   const auto* last =
       std::find_if(first, value.end(), [](char byte) { return byte == 0 || absl::ascii_isspace(byte); });
@@ -204,7 +206,11 @@ void decide_delete(const Context& context) {
                                       uint32_t max_value_bytes, NumberBuffer& number_buffer,
                                       Decision& decision) {
   const Context context{operation, get_options(operation), is_found, now, decision};
-  if (is_found) decision.found_value = context.item.get_value();
+  if (is_found) {  // Without a temporary, whose copy would stall.
+    ValueView& value = decision.found_value;
+    std::tie(value.bytes, value.chain, value.chain_bytes, value.is_compressed) = std::tie(
+        context.item.value, context.item.chain, context.item.chain_bytes, context.item.is_compressed);
+  }
   switch (operation.opcode) {
     case Opcode::kNone:
       return report_status(context, Status::kNotFound);

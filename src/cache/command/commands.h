@@ -22,6 +22,9 @@ struct Decision {
     kRemove,
   };
 
+  // GCC would clear an aggregate with a slow `rep stos`.
+  explicit Decision(OperationResult& operation_result) : result(operation_result) {}
+
   // With kWrite, `result.item` is the item to store.
   OperationResult& result;
   Action action = Action::kKeep;
@@ -91,6 +94,13 @@ inline bool is_conditional_update(const Operation& operation) {
 inline bool counts_as_read(const Operation& operation) {
   return (operation.opcode == Opcode::kGet || operation.opcode == Opcode::kTouch) &&
          (operation.options == nullptr || !operation.options->skips_access_update);
+}
+
+// True if the operation replaces the whole value, and uses the current one only under the key's lock. It may
+// overwrite a mutable Record.
+inline bool is_overwrite(const Operation& operation) {
+  return operation.opcode == Opcode::kSet || operation.opcode == Opcode::kIncrement ||
+         operation.opcode == Opcode::kDecrement;
 }
 
 // True if the operation can change an existing item.
