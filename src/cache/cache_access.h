@@ -52,8 +52,9 @@ class CacheAccess {
   }
 
   // The result's views are valid until the next call on this object. A value of more than 20 bytes stays
-  // valid until remote reads start or the destructor. So does a chain, and beyond that with a ChainReference.
-  // If the operation needs the chain's value, all of its remote chunks have been verified.
+  // valid until remote reads start or the destructor, or is the operation's own. So does a chain, and beyond
+  // that with a ChainReference. If the operation needs the chain's value, all of its remote chunks have been
+  // verified.
   OperationResult execute_operation(const Operation& operation);
 
   // True if the prepared get would miss or return kPendingMarker, without a remote read first. For a get

@@ -134,6 +134,7 @@ bool SegmentCleaner::clean_record(const JobContext& context, ItemReviewer& revie
     return true;
   }
   std::memcpy(space.address, record.data(), record_bytes);
+  Record(space.address).freeze_item();  // No byte of an overflow segment may change later.
   // The source is checked after the copy has its space: see Log::flush_segments.
   if (!store.get_log().is_live(segment_)) {
     discard_space(context, space);

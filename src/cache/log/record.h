@@ -1,4 +1,4 @@
-// The byte format of an item in a segment. Records are unaligned, and once indexed only their expiry changes:
+// The byte format of an item in a segment. Records are unaligned:
 //
 //   header (4) | CAS token (6) | key | [client flags (4)] | [expiry (4)] | [extension (3)] | value
 //
@@ -7,8 +7,20 @@
 // A chunk of a chained value is a record without a key:
 //
 //   header (4) | chain id (6) | offset in the value (4) | bytes of the value
+//
+// Once a record is indexed, only its expiry changes, unless it is mutable. The fields after the header and
+// the key of a mutable record are accessed only under the key's lock, where a write may overwrite them. A
+// reader that needs them for longer freezes the record first, which is permanent. See
+// journal/in-place-writes.md.
 #pragma once
 
+#include <absl/base/config.h>
+
+#ifdef ABSL_HAVE_THREAD_SANITIZER
+#include <sanitizer/tsan_interface.h>
+#endif
+
+#include <atomic>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -39,25 +51,39 @@ class Record {
   }
 
   // Writes `item` with `value_suffix` appended to its value.
-  static void encode_item(char* destination, const Item& item, std::string_view value_suffix) {
-    const uint32_t header = make_header(item, item.value.size() + value_suffix.size());
-    char* output = destination;
-    const auto write = [&output](const void* source, size_t length) {
-      std::memcpy(output, source, length);
-      output += length;
-    };
-    write(&header, 4);
-    write(&item.cas, 6);
-    write(item.key.data(), item.key.size());
-    if ((header & kHasFlags) != 0) write(&item.client_flags, 4);
-    if ((header & kHasExpiry) != 0) write(&item.expiry, 4);
-    if ((header & kHasExtension) != 0) {
-      const uint32_t extension = static_cast<uint32_t>(item.cas >> 48) | (item.is_stale ? kIsStale : 0) |
-                                 (item.has_recache_winner ? kHasWinner : 0);
-      write(&extension, 3);
-    }
-    if (!item.value.empty()) write(item.value.data(), item.value.size());
-    if (!value_suffix.empty()) write(value_suffix.data(), value_suffix.size());
+  static void encode_item(char* destination, const Item& item, std::string_view value_suffix,
+                          bool is_mutable = false) {
+    const uint32_t header =
+        make_header(item, item.value.size() + value_suffix.size()) | (is_mutable ? kIsMutable : 0);
+    std::memcpy(destination, &header, kRecordHeaderBytes);
+    std::memcpy(destination + kRecordKeyOffset, item.key.data(), item.key.size());
+    encode_fields(destination, header, item, value_suffix);
+  }
+
+  // Requires the key's lock. Returns false unless the record is mutable, and `item` has its layout.
+  static bool try_overwrite_item(char* data, const Item& item) {
+    const uint32_t header = make_header(item, item.value.size()) | kIsMutable;
+    if (Record(data).header_ != header) return false;
+    encode_fields(data, header, item, {});
+    return true;
+  }
+
+  // Requires an item. Once it is false, it stays so, and all overwrites are visible.
+  bool is_mutable() const {
+    return (get_last_header_byte().load(std::memory_order_acquire) & (kIsMutable >> 24)) != 0;
+  }
+  // Requires an item and its key's lock. The store races with plain loads of the header, which ignore the
+  // bit.
+  [[gnu::noinline, gnu::no_sanitize_thread]] void freeze_item() const {
+    if ((header_ & kIsMutable) == 0) return;
+    const auto byte = static_cast<char>((header_ & ~kIsMutable) >> 24);
+#ifdef ABSL_HAVE_THREAD_SANITIZER  // Clang would instrument an atomic store even here.
+    char* address = const_cast<char*>(data_) + kRecordHeaderBytes - 1;
+    __tsan_release(address);
+    *static_cast<volatile char*>(address) = byte;
+#else
+    get_last_header_byte().store(byte, std::memory_order_release);
+#endif
   }
 
   // Returns where the caller writes the chunk's `value_bytes`.
@@ -152,6 +178,8 @@ class Record {
 #else
   static constexpr uintptr_t kAtomicAccessBytes = sizeof(UnixSeconds);
 #endif
+  static constexpr uint32_t kIsMutable = 1U
+                                         << 27;  // Only a chunk is long enough to use this bit of its length.
   static constexpr uint32_t kHasFlags = 1U << 28;
   static constexpr uint32_t kHasExpiry = 1U << 29;
   static constexpr uint32_t kHasExtension = 1U << 30;
@@ -168,8 +196,32 @@ class Record {
            (has_extension ? kHasExtension : 0) | (item.is_compressed ? kIsCompressed : 0);
   }
 
+  // All but the header and the key.
+  static void encode_fields(char* data, uint32_t header, const Item& item, std::string_view value_suffix) {
+    std::memcpy(data + kRecordHeaderBytes, &item.cas, 6);
+    char* output = data + kRecordKeyOffset + item.key.size();
+    const auto write = [&output](const void* source, size_t length) {
+      std::memcpy(output, source, length);
+      output += length;
+    };
+    if ((header & kHasFlags) != 0) write(&item.client_flags, 4);
+    if ((header & kHasExpiry) != 0) write(&item.expiry, 4);
+    if ((header & kHasExtension) != 0) {
+      const uint32_t extension = static_cast<uint32_t>(item.cas >> 48) | (item.is_stale ? kIsStale : 0) |
+                                 (item.has_recache_winner ? kHasWinner : 0);
+      write(&extension, 3);
+    }
+    if (!item.value.empty()) write(item.value.data(), item.value.size());
+    if (!value_suffix.empty()) write(value_suffix.data(), value_suffix.size());
+  }
+
+  std::atomic_ref<char> get_last_header_byte() const {
+    return std::atomic_ref(const_cast<char&>(data_[kRecordHeaderBytes - 1]));
+  }
   uint32_t get_key_bytes() const { return header_ & 0xFF; }
-  uint32_t get_value_bytes() const { return (header_ >> 8) % (1U << kMaxOffsetBits); }
+  uint32_t get_value_bytes() const {
+    return ((is_chunk() ? header_ : header_ & ~kIsMutable) >> 8) % (1U << kMaxOffsetBits);
+  }
   uint32_t get_expiry_offset() const {
     return kRecordKeyOffset + get_key_bytes() + ((header_ & kHasFlags) != 0 ? 4 : 0);
   }

@@ -5,18 +5,22 @@
 namespace memtide {
 
 Lookup ItemFinder::search_buckets(const Operation& operation, bool is_locked, Item& item) {
-  Lookup result;
+  Cause loss_cause = Cause::kUnknown;
   for (Candidates candidates = store_.get_index().find_candidates(operation.hash); candidates.find_next();) {
     Lookup lookup{.slot = &candidates.get_slot(), .entry = candidates.get_entry()};
     if (const char* segment = store_.get_log().get_address(lookup.entry.segment)) {
       const Record record(segment + store_.get_geometry().get_offset(lookup.entry));
       if (record.get_key() != operation.key) continue;
+      if (record.is_mutable()) {
+        if (!is_locked) return {.state = Lookup::State::kNeedsLock};
+        if (!is_overwrite(operation)) record.freeze_item();
+      }
       record.decode_item(item);
       lookup.state = Lookup::State::kFound;
     } else if (!lookup.entry.is_chain()) {
       remote_reader_.examine_remote_record(operation, lookup, item);
       if (lookup.state == Lookup::State::kAbsent) {
-        if (lookup.loss_cause != Cause::kUnknown) result.loss_cause = lookup.loss_cause;
+        if (lookup.loss_cause != Cause::kUnknown) loss_cause = lookup.loss_cause;
         continue;
       }
     } else if (!is_locked) {
@@ -29,7 +33,7 @@ Lookup ItemFinder::search_buckets(const Operation& operation, bool is_locked, It
     if (lookup.is_found() && item.is_expired(context_.unix_now)) lookup.state = Lookup::State::kExpired;
     return lookup;
   }
-  return result;
+  return {.loss_cause = loss_cause};
 }
 
 Lookup ItemFinder::find_item_unlocked(const Operation& operation, Item& item) {

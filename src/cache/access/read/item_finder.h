@@ -10,6 +10,7 @@
 
 #include "cache/access/read/chain_reader.h"
 #include "cache/access/read/remote_reader.h"
+#include "cache/command/commands.h"
 
 namespace memtide {
 
@@ -28,8 +29,8 @@ class ItemFinder {
   // Takes the key's lock only if the result needs it.
   Lookup find_item_unlocked(const Operation& operation, Item& item);
   // Returns the entry in the operation's `likely_slot` and sets `item`, if it is a local record with the
-  // operation's key. Otherwise returns an empty entry.
-  IndexEntry find_likely_item(const Operation& operation, Item& item) const;
+  // operation's key, and is immutable or `accepts_mutable` is set. Otherwise returns an empty entry.
+  IndexEntry find_likely_item(const Operation& operation, bool accepts_mutable, Item& item) const;
   // True if no entry has the key's tag, and no writer can have moved one past the search.
   bool is_certain_miss(const Operation& operation) const;
 
@@ -55,6 +56,7 @@ class ItemFinder {
 };
 
 [[gnu::always_inline]] inline IndexEntry ItemFinder::find_likely_item(const Operation& operation,
+                                                                      bool accepts_mutable,
                                                                       Item& item) const {
   if (operation.likely_slot == nullptr || store_.get_index().get_layout_version() != context_.layout_version)
     return {};
@@ -62,14 +64,15 @@ class ItemFinder {
   const char* segment = store_.get_log().get_address(entry.segment);  // Null also for an empty entry.
   if (segment == nullptr) return {};
   const Record record(segment + store_.get_geometry().get_offset(entry));
-  if (!are_keys_equal(record.get_key(), operation.key)) return {};
+  if (!are_keys_equal(record.get_key(), operation.key) || (!accepts_mutable && record.is_mutable()))
+    return {};
   record.decode_item(item);
   return entry;
 }
 
 [[gnu::always_inline]] inline Lookup ItemFinder::find_item(const Operation& operation, bool is_locked,
                                                            Item& item) {
-  const IndexEntry entry = find_likely_item(operation, item);
+  const IndexEntry entry = find_likely_item(operation, is_locked && is_overwrite(operation), item);
   if (entry.is_empty()) return search_buckets(operation, is_locked, item);
   return {.state = item.is_expired(context_.unix_now) ? Lookup::State::kExpired : Lookup::State::kFound,
           .slot = operation.likely_slot,

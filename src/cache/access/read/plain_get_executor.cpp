@@ -30,7 +30,7 @@ bool is_plain_get(const Operation& operation) {
     recorder_.record_miss(operation);
     return true;
   }
-  const IndexEntry entry = finder_.find_likely_item(operation, item);
+  const IndexEntry entry = finder_.find_likely_item(operation, /*accepts_mutable=*/false, item);
   if (entry.is_empty() || item.is_stale || item.is_expired(context_.unix_now)) return false;
   result.status = Status::kOk;
   result.was_accessed = was_read(entry);

@@ -60,19 +60,24 @@ IndexSlot* ItemWriter::find_slot(const Write& write) {
 WriteStatus ItemWriter::write_record(Write& write, IndexSlot& slot, IndexEntry entry) {
   const Operation& operation = write.operation;
   const uint32_t record_bytes = write.record_bytes;
+  assign_cas_token(write);
+  // With an unchanged history, the key's record has the deadline that a new one would get.
+  const bool is_repeated = is_overwrite(operation) && write.lookup.is_found() &&
+                           entry.move_to(write.lookup.entry) == write.lookup.entry;
+  if (is_repeated && try_overwrite_record(write)) return WriteStatus::kDone;
   write.placement = context_.time.place_write(
       store_.get_deadline(context_.time, entry, record_bytes, operation.hash), context_.worker_index);
   const Reservation space = store_.get_log().try_reserve(write.placement, record_bytes, record_bytes);
   if (!space) return WriteStatus::kNeedsSegment;
-  assign_cas_token(write);
   Item& item = write.decision.result.item;
   const std::string_view suffix = write.decision.value_suffix.bytes;
-  Record::encode_item(space.address, item, suffix);
+  Record::encode_item(space.address, item, suffix, /*is_mutable=*/is_repeated);
   if (item.expiry != 0) space.segment->schedule_expiry_scan(item.expiry);
   // Decoding the record instead would wait for the stores to it.
   const size_t value_bytes = item.value.size() + suffix.size();
   item.key = {space.address + kRecordKeyOffset, item.key.size()};
-  item.value = {space.address + record_bytes - value_bytes, value_bytes};
+  // The result outlasts the lock, so it must not refer to a mutable value.
+  if (!is_repeated) item.value = {space.address + record_bytes - value_bytes, value_bytes};
   thread_.live_bytes.add(record_bytes);
 
   if (reservation_hook_ != nullptr) (*reservation_hook_)();
@@ -85,6 +90,24 @@ WriteStatus ItemWriter::write_record(Write& write, IndexSlot& slot, IndexEntry e
   commit_entry(write, slot,
                entry.move_to(IndexEntry::make_for_record(space.segment->id, space.offset, record_bytes)));
   return WriteStatus::kDone;
+}
+
+// As with an append, the segment is not complete before this read section ends, and a flush that has followed
+// the lookup also follows the write.
+bool ItemWriter::try_overwrite_record(Write& write) {
+  const IndexEntry entry = write.lookup.entry;
+  if (entry.is_chain()) return false;
+  const Log& log = store_.get_log();
+  Segment& segment = log.get_segment(entry.segment);
+  const Item& item = write.decision.result.item;
+  if (segment.is_sealed() || segment.kind != SegmentKind::kClient ||
+      !Record::try_overwrite_item(
+          log.get_slot_address(segment.slot) + store_.get_geometry().get_offset(entry), item))
+    return false;
+  if (item.expiry != 0) segment.schedule_expiry_scan(item.expiry);
+  if (!write.decision.is_in_place) thread_.add_count(get_removal_counter(Cause::kReplaced));
+  write.entry = entry;
+  return true;
 }
 
 // The value is the item's own chain, the client's partial value, or a copy that copy_value has completed.

@@ -52,6 +52,8 @@ class ItemWriter {
 
  private:
   WriteStatus write_record(Write& write, IndexSlot& slot, IndexEntry entry);
+  // Returns false if the key's record cannot take the item.
+  bool try_overwrite_record(Write& write);
   WriteStatus write_chain(Write& write, IndexSlot& slot, IndexEntry entry);
   WriteStatus extend_chain(Write& write, IndexSlot& slot, IndexEntry entry);
   // What the write's copy needs next, if it is incomplete.
