@@ -1,5 +1,4 @@
 // Hands connections from one endpoint to another in one process, while remote reads wait at a gate.
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "tests/frontend/endpoint_fixture.h"
@@ -52,6 +51,16 @@ class HeldEndpointTest : public EndpointTest {
     endpoint_->restore_connections(saved);
   }
 
+  void hand_over_registered_writes() {
+    {
+      const auto pause = frontend_.pause_threads();
+      endpoint_->set_held(true);
+      endpoint_->allow_saved_writes();
+    }
+    ASSERT_TRUE(wait_until([&] { return count_busy_connections() == 0; }));
+    replace_endpoint();
+  }
+
   const TcpClient first_{port_};
   const TcpClient second_{port_};
 };
@@ -64,7 +73,7 @@ TEST_F(HeldEndpointTest, ARequestThatAwaitsALenderIsExecutedAgain) {
   EXPECT_EQ(first_.receive_until("r\r\n"), "VA 1\r\nr\r\n");
 }
 
-// Only the old endpoint knows that the delayed set has been superseded.
+// Without allow_saved_writes, only the old endpoint knows their order.
 TEST_F(HeldEndpointTest, RegisteredWritesFinishBeforeTheHandover) {
   suspend_client(first_);
   first_.send_bytes("ms k 3\r\nold\r\n");
@@ -81,16 +90,27 @@ TEST_F(HeldEndpointTest, RegisteredWritesFinishBeforeTheHandover) {
   EXPECT_EQ(second_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "HD\r\nEN\r\nMN\r\n");
 }
 
-// Expected to fail: registrations are not saved, and a loader that outruns its link always has some.
 TEST_F(HeldEndpointTest, ADelayedLoaderDoesNotPreventTheHandover) {
   suspend_client(first_);
-  first_.send_bytes("ms k 1 q\r\nv\r\n");
-  ASSERT_TRUE(wait_for_pending_writes(1));
-  set_held(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_busy_connections(), 0), "count_busy_connections");
-  gate_.is_open = true;
+  first_.send_bytes("ms k 1 q\r\nv\r\nms k 1 MA q\r\nw\r\n");
+  ASSERT_TRUE(wait_for_pending_writes(2));
+  hand_over_registered_writes();
+  EXPECT_EQ(endpoint_->get_counters().pending_writes, 2);
   set_held(false);
-  EXPECT_EQ(first_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 1\r\nr\r\nVA 1\r\nv\r\nMN\r\n");
+  EXPECT_EQ(first_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 1\r\nr\r\nVA 2\r\nvw\r\nMN\r\n");
+  EXPECT_TRUE(wait_for_pending_writes(0));
+}
+
+TEST_F(HeldEndpointTest, SavedWritesKeepTheirOrder) {
+  suspend_client(first_);
+  first_.send_bytes("ms k 3\r\nold\r\n");
+  ASSERT_TRUE(wait_for_pending_writes(1));
+  second_.send_bytes("md k\r\n");
+  ASSERT_TRUE(wait_for_pending_writes(2));
+  hand_over_registered_writes();
+  set_held(false);
+  EXPECT_EQ(first_.receive_until("HD\r\n"), "VA 1\r\nr\r\nHD\r\n");
+  EXPECT_EQ(second_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "HD\r\nEN\r\nMN\r\n");
 }
 
 TEST_F(HeldEndpointTest, AWriteThatIsAbandonedInThePausePrecedesItsRetry) {

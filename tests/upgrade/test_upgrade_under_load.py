@@ -1,10 +1,14 @@
 """Upgrades of servers that lend and borrow, under checked load and with faults."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 from faults.history_run import HistoryRun
 from faults.ledger_checks import get_borrowed_pages
 from support.fleet import make_tenant
 from support.processes import wait_until
 from support.programs import upgrade_server
+from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value
 from upgrade.interrupted_upgrades import run_interrupted_upgrades
 
@@ -77,6 +81,40 @@ def test_a_server_that_lends_and_borrows_keeps_its_items_leases_and_connections(
     assert [server.get_metric("page_server_fenced_operations_total") for server in fleet.servers] == [0, 0, 0]
     assert middle.get_status()["lent_pages"] > 0
     fleet.wait_until_exact()
+
+
+def run_loader(connection, stop_event):
+    """Sends sets without waiting for a reply until `stop_event`, and checks that each batch is executed once."""
+    batch_count = 0
+    while not stop_event.is_set():
+        items = {f"load:{batch_count}:{index}": make_incompressible_value(f"{index}", 4000) for index in range(50)}
+        connection.send_bytes(b"".join(format_store(key.encode(), value, b" noreply") for key, value in items.items())
+                              + b"mn\r\n")
+        batch_count += 1
+    connection.send_bytes(b"mg absent\r\n")
+    assert [connection.read_line() for _ in range(batch_count + 1)] == [b"MN"] * batch_count + [b"EN"]
+
+
+def test_a_loader_that_waits_for_its_link_prevents_no_upgrade(fleet):
+    """The history's clients wait for space too, so they abandon and retry registered writes."""
+    borrower = fleet.add_server("borrower", make_fixed_tenant("shop", max_remote="96MiB"),
+                                trading=LONG_TIMEOUTS | {"max_bandwidth": "4MiB/s"})
+    fleet.add_server("lender", make_tenant("archive", "128MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
+    fleet.start()
+    borrower.post_reservation("shop", "104MiB", "1h")
+    wait_until(lambda: borrower.get_tenant_status("shop")["remote_pages"] >= 96, "remote pages")
+    stop_event = threading.Event()
+    with HistoryRun(borrower.get_tenant_config("shop")["listen"], keys=200, clients=4, rate=2000, filler_percent=0,
+                    abandon_timeout="20ms") as history, ThreadPoolExecutor() as executor:
+        loader = executor.submit(run_loader, TextConnection(borrower.get_endpoint("shop")), stop_event)
+        try:
+            wait_until(lambda: borrower.get_metric("tenant_pending_writes", "shop") > 100, "the loader's backlog")
+            for _ in range(3):
+                upgrade_server(borrower)
+                history.wait_for_count("hits", 20)
+        finally:
+            stop_event.set()
+        loader.result()
 
 
 def test_interrupted_upgrades_give_no_old_value_and_lose_no_page(tmp_path):

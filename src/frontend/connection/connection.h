@@ -102,7 +102,10 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // For a new connection. Returns false if it cannot continue, and is to be destroyed.
   bool restore_state(const SavedConnection& saved);
 
-  bool can_save_state() const { return session_.can_save_state(); }
+  // False while it has registered writes that it has to execute before a handover.
+  bool can_save_state() const {
+    return !session_.has_registered_writes() || (context_->tenant.allows_saved_writes && is_transferable());
+  }
   int get_descriptor() const { return get_socket().get_descriptor(); }
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;

@@ -90,6 +90,7 @@ void Endpoint::set_sockets(const ListeningSockets& sockets) {
 
 void Endpoint::set_held(bool is_held) {
   hold_pause_ = is_held ? mover_.pause_moves() : nullptr;
+  tenant_.allows_saved_writes &= is_held;
   listener_.set_held(is_held);
   for (const auto& group : groups_) group->set_held(is_held);
 }
@@ -97,6 +98,9 @@ void Endpoint::set_held(bool is_held) {
 HoldStatus Endpoint::poll_hold() {
   HoldStatus status;
   for (const auto& group : groups_) status += group->poll_hold();
+  // A round that has registered a retry may not have reached its abandoned write yet.
+  if (status.busy_count == 0 && !tenant_.pending_writes.empty() && closes_.has_active_round())
+    status.busy_count = 1;
   return status;
 }
 
@@ -122,6 +126,7 @@ SavedEndpoint Endpoint::save_connections() const {
 // input.
 void Endpoint::restore_connections(const SavedEndpoint& saved) {
   set_held(true);
+  allow_saved_writes();  // Nothing may execute yet.
   tenant_.start_time = saved.start_time.value_or(tenant_.start_time);
   tenant_.accepted_connections.add(saved.accepted_count);
   tenant_.recent_deletes.restore_entries(saved.recent_deletes);

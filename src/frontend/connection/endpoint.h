@@ -39,6 +39,7 @@ class Endpoint final : public TenantEndpoint {
   void release_addresses(const ListeningSockets& next) override;
   void set_sockets(const ListeningSockets& sockets) override;
   void set_held(bool is_held) override;
+  void allow_saved_writes() override { tenant_.allows_saved_writes = true; }
   HoldStatus poll_hold() override;
   void close_idle_tls_connections() override;
   void freeze_connections() override;

@@ -52,10 +52,13 @@ class TenantEndpoint {
   // Accepts connections from these sockets only. No other endpoint may have any of them.
   virtual void set_sockets(const ListeningSockets& sockets) = 0;
 
-  // The next six hand the connections to another program or server, and require Frontend::pause_threads.
+  // The next seven hand the connections to another program or server, and require Frontend::pause_threads.
   //
   // A held endpoint starts no request that it need not finish before save_connections.
   virtual void set_held(bool is_held) = 0;
+  // Until the hold ends, connections are saved with their registered writes, and need not execute them first.
+  // They must then be restored together, on this machine.
+  virtual void allow_saved_writes() = 0;
   // Requires that the threads have run since set_held(true).
   virtual HoldStatus poll_hold() = 0;
   // Closes those that are between requests. OpenSSL cannot export a connection.

@@ -95,6 +95,11 @@ void CloseMonitor::cancel_wait(const Callback& callback) {
   awaited_numbers_.erase(&callback);
 }
 
+bool CloseMonitor::has_active_round() {
+  const std::scoped_lock lock(mutex_);
+  return is_round_active_;
+}
+
 std::shared_ptr<const CloseMonitor::Round> CloseMonitor::start_round(uint64_t sequence, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   const TimePoint pause_time = pauses_.get_pause_time();

@@ -75,6 +75,9 @@ class CloseMonitor {
   bool await_round(uint64_t number, const Callback& callback);
   void cancel_wait(const Callback& callback);
 
+  // True from `on_request` to the round's end.
+  bool has_active_round();
+
   // The caller then empties the listeners' queues, and passes the round to list_closed_sockets().
   std::shared_ptr<const Round> start_round(uint64_t sequence, TimePoint now);
   std::vector<Socket> list_closed_sockets() const;
@@ -93,7 +96,7 @@ class CloseMonitor {
   uint64_t requested_number_ = 0;
   uint64_t started_number_ = 0;
   uint64_t finished_number_ = 0;
-  bool is_round_active_ = false;  // From `on_request` to the round's end.
+  bool is_round_active_ = false;
   absl::flat_hash_map<const Callback*, uint64_t> awaited_numbers_;
 };
 

@@ -1,12 +1,13 @@
 #include "frontend/ordering/pending_writes.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <ranges>
 
 namespace memtide {
 
-void PendingWrites::add_entry(const Batch& batch, const Write& write) {
+PendingWrites::Entry& PendingWrites::add_entry(const Batch& batch, const Write& write) {
   const Registration& registration = batch.registration;
   auto& entries = entries_[write.hash];
   auto* entry = std::ranges::lower_bound(entries, registration.rank, {}, &Entry::get_rank);
@@ -15,7 +16,7 @@ void PendingWrites::add_entry(const Batch& batch, const Write& write) {
   entry->is_supersedable &= write.is_supersedable;
   entry->last_request_index = write.request_index;
   entry->has_replacement |= write.is_replacement;
-  if (!registration.is_unordered) return;
+  if (!registration.is_unordered) return *entry;
   for (Entry& other : entries) {
     const Registration& other_registration = other.batch->registration;
     if (&other != entry && other_registration.is_unordered &&
@@ -23,6 +24,7 @@ void PendingWrites::add_entry(const Batch& batch, const Write& write) {
         (other.has_replacement || entry->has_replacement))
       std::max(&other, entry)->has_conflict = true;
   }
+  return *entry;
 }
 
 void PendingWrites::append_writes(Queue& queue, std::span<const Write> writes,
@@ -94,17 +96,78 @@ void PendingWrites::Client::add_writes(std::span<const Write> writes, Registrati
     remove_waiter();
     on_wake_();
   }
-  if (!has_writes()) {
-    queue_ = std::make_unique<Queue>();
-    queue_->client = this;
-    table_.queues_.insert(queue_.get());
-  }
+  if (!has_writes()) create_queue();
   queue_->has_peer_closed = registration.has_peer_closed;
   if (lowers_rank)
     table_.append_writes(*queue_, table_.take_writes_after(*queue_, registration.rank.sequence),
                          registration);
   table_.append_writes(*queue_, writes, registration);
   table_.record_resize(*queue_, queue_->writes.size() - writes.size());
+}
+
+void PendingWrites::Client::create_queue() {
+  queue_ = std::make_unique<Queue>();
+  queue_->client = this;
+  table_.queues_.insert(queue_.get());
+}
+
+SavedWrites PendingWrites::Client::save_writes(uint64_t first_request_index) const {
+  const std::scoped_lock lock(table_.mutex_);
+  SavedWrites saved{.has_peer_closed = queue_->has_peer_closed};
+  auto write = queue_->writes.begin();
+  for (const Batch& batch : queue_->batches) {
+    const auto& [rank, arrival_time, has_peer_closed, is_unordered] = batch.registration;
+    saved.batches.push_back({rank.sequence, rank.is_open, rank.arrival_time, rank.accept_index, arrival_time,
+                             has_peer_closed, is_unordered});
+    for (; write != queue_->writes.end() && write->second <= batch.last_request_index; ++write) {
+      const auto [hash, request_index] = *write;
+      SavedWrite& output = saved.batches.back().writes.emplace_back(
+          SavedWrite{hash, static_cast<uint32_t>(request_index - first_request_index)});
+      const auto superseded = queue_->superseded_indices.find(hash);
+      output.is_superseded =
+          superseded != queue_->superseded_indices.end() && request_index <= superseded->second;
+      const auto position = table_.entries_.find(hash);
+      if (position == table_.entries_.end()) continue;
+      const auto* entry = std::ranges::find(position->second, &batch, &Entry::batch);
+      if (entry == position->second.end()) continue;
+      output.is_replacement = entry->has_replacement;
+      output.is_supersedable = entry->is_supersedable;
+      output.has_conflict = entry->has_conflict;
+    }
+  }
+  return saved;
+}
+
+bool PendingWrites::Client::restore_writes(const SavedWrites& saved) {
+  const std::scoped_lock lock(table_.mutex_);
+  for (const SavedWriteBatch& input : saved.batches) {
+    const Rank rank{input.sequence, input.is_open, input.rank_time, input.accept_index};
+    if (input.writes.empty() || (has_writes() && rank <= queue_->batches.back().registration.rank) ||
+        (has_writes() && input.writes.front().request_offset <= queue_->writes.back().second) ||
+        std::ranges::adjacent_find(input.writes, std::greater_equal(), &SavedWrite::request_offset) !=
+            input.writes.end()) {
+      return false;
+    }
+    if (!has_writes()) create_queue();
+    queue_->has_peer_closed = saved.has_peer_closed;
+    queue_->batches.push_back({queue_.get(),
+                               {rank, input.arrival_time, input.has_peer_closed, input.is_unordered},
+                               input.writes.back().request_offset});
+    for (const SavedWrite& write : input.writes) {
+      queue_->writes.emplace_back(write.hash, write.request_offset);
+      if (write.is_superseded) {
+        queue_->superseded_indices[write.hash] = write.request_offset;
+      } else {
+        table_
+            .add_entry(queue_->batches.back(),
+                       {write.hash, write.request_offset, write.is_replacement, write.is_supersedable})
+            .has_conflict |= write.has_conflict;
+      }
+    }
+    table_.record_resize(*queue_, queue_->writes.size() - input.writes.size());
+    table_.next_sequence_ = std::max(table_.next_sequence_.load(), rank.sequence + 1);
+  }
+  return has_writes();
 }
 
 void PendingWrites::Client::remove_writes(uint64_t end_request_index) {

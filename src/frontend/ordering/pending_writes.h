@@ -30,6 +30,7 @@
 
 #include "base/clock.h"
 #include "base/types.h"
+#include "migration/handover/saved_endpoint.h"
 
 namespace memtide {
 
@@ -127,7 +128,7 @@ class PendingWrites {
   };
 
   // These require the mutex.
-  void add_entry(const Batch& batch, const Write& write);
+  Entry& add_entry(const Batch& batch, const Write& write);
   void append_writes(Queue& queue, std::span<const Write> writes, const Registration& registration);
   // Removes and returns the writes whose rank has a greater sequence. The caller appends them again.
   std::vector<Write> take_writes_after(Queue& queue, uint64_t sequence);
@@ -174,7 +175,14 @@ class PendingWrites::Client {
   // Call before the next attempt of a request.
   void end_wait();
 
+  // Requires has_writes(), and that none precedes `first_request_index`.
+  SavedWrites save_writes(uint64_t first_request_index) const;
+  // For a new client, whose next request has index 0. Restore all clients of a table before any uses it.
+  // Returns false if `saved` is malformed.
+  bool restore_writes(const SavedWrites& saved);
+
  private:
+  void create_queue();  // Requires the table's mutex.
   // These require the table's mutex.
   // Returns the number of a key's `entries` that precede the write: all, unless it is registered.
   size_t find_own_entry(std::span<const Entry> entries, uint64_t request_index) const;

@@ -50,7 +50,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   const size_t input_bytes = input.size();
   do {
     process_group(call);
-    call.check_deadline();
+    if (call.progress.state == State::kYielded) call.check_deadline();
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
   if (access_state_.get_lender_wait_time() - lender_wait_time >= queue.read_timeout)
     backlog_monitor_.record_outage();
@@ -136,7 +136,8 @@ SavedSession Session::save_state() const {
           .download = download_ ? std::optional(download_->save_state()) : std::nullopt,
           .idle_time = sequencer_.get_idle_time(),
           .dump = dump_cursor_ ? std::optional(SavedDump{dump_cursor_->next_shard, dump_cursor_->hashes})
-                               : std::nullopt};
+                               : std::nullopt,
+          .writes = sequencer_.save_writes()};
 }
 
 bool Session::restore_state(const SavedSession& saved) {
@@ -149,7 +150,8 @@ bool Session::restore_state(const SavedSession& saved) {
   if (saved.dump)
     dump_cursor_ = std::make_unique<ListingCursor>(ListingCursor{saved.dump->next_shard, saved.dump->hashes});
   if (saved.download) download_ = ValueDownload::restore_state(*saved.download, cache);
-  return (!saved.download || download_) && (!saved.upload || upload_.restore_state(*saved.upload, cache));
+  return (!saved.download || download_) && (!saved.upload || upload_.restore_state(*saved.upload, cache)) &&
+         (!saved.writes || sequencer_.restore_writes(*saved.writes));
 }
 
 // The command of a partial value is decoded repeatedly, and a reload must not change it.
@@ -299,7 +301,8 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     }
     encode_reply(requests[index++], operation, result, call.unix_now, call.output);
     // Reading the clock costs 3% of a small write, so a few of those can follow the deadline.
-    if (index % kOperationsPerDeadlineCheck == 1 || result.item.get_value_bytes() >= kKiB)
+    if ((index % kOperationsPerDeadlineCheck == 1 && index < operations.size()) ||
+        result.item.get_value_bytes() >= kKiB)
       call.check_deadline();
     if (result.item.chain != nullptr) download_ = ValueDownload::start_chain(call, result.item);
   }
@@ -454,7 +457,7 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
         {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)},
         call.unix_now, call.output);
     index += count;
-    if (count > 0) call.check_deadline();
+    if (count > 0 && index < end_index) call.check_deadline();
   } while (count == results.size() && index < end_index && call.has_budget());
   return index;
 }

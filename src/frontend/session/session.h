@@ -96,11 +96,9 @@ class Session final {
   // a command that it began when the policy needed none.
   bool has_revoked_credential() const;
 
-  // False while the session has state that another program cannot derive from save_state and the unexecuted
-  // input. Further calls of process_requests end that.
-  bool can_save_state() const { return !has_registered_writes(); }
   SavedSession save_state() const;
-  // For a new session. Returns false if the cache lacks a value that was being received or sent.
+  // For a new session. Returns false if the cache lacks a value that was being received or sent, or if
+  // `saved` is malformed.
   bool restore_state(const SavedSession& saved);
 
  private:

@@ -72,6 +72,7 @@ class TenantContext {
 
   const std::shared_ptr<Cache> cache;
   const uint32_t page_bytes;
+  bool allows_saved_writes = false;     // See TenantEndpoint. Changes only while the threads are paused.
   TimePoint start_time = Clock::now();  // An upgrade keeps it.
   // Runs a step that is too long for a worker.
   std::function<void(std::function<void()>)> post_task = [](const std::function<void()>& task) { task(); };

@@ -98,6 +98,21 @@ void WriteSequencer::withdraw_writes() {
   restart_scan();
 }
 
+std::optional<SavedWrites> WriteSequencer::save_writes() const {
+  if (!has_registered_writes()) return std::nullopt;
+  SavedWrites saved = client_.save_writes(executed_count_);
+  saved.may_be_abandoned = may_be_abandoned_;
+  return saved;
+}
+
+// The next scan starts at the first request, and registers only the writes after these.
+bool WriteSequencer::restore_writes(const SavedWrites& saved) {
+  if (!client_.restore_writes(saved)) return false;
+  registered_end_ = uint64_t{saved.batches.back().writes.back().request_offset} + 1;
+  may_be_abandoned_ = saved.may_be_abandoned;
+  return true;
+}
+
 WriteSequencer::WriteDecision WriteSequencer::admit_among_writes(const Operation& operation, size_t offset) {
   using Admission = PendingWrites::Admission;
   const Admission admission =

@@ -71,6 +71,9 @@ class WriteSequencer {
                        const Registration& registration, size_t max_table_bytes);
   void withdraw_writes();
   bool has_registered_writes() const { return client_.has_writes(); }
+  std::optional<SavedWrites> save_writes() const;
+  // For a new sequencer. Returns false if `saved` is malformed.
+  bool restore_writes(const SavedWrites& saved);
 
   // For the prepared write that follows `offset` executed requests which record_requests has not counted.
   WriteDecision admit_write(const Operation& operation, size_t offset) {

@@ -84,9 +84,48 @@ struct SavedDump {
   std::vector<uint64_t> hashes;
 };
 
+// A write that is registered in PendingWrites.
+struct SavedWrite {
+  void visit_state(auto& visit) {
+    visit(hash, request_offset, is_replacement, is_supersedable, has_conflict, is_superseded);
+  }
+
+  uint64_t hash = 0;
+  uint32_t request_offset = 0;  // The unexecuted requests that precede it.
+  bool is_replacement = false;
+  bool is_supersedable = false;
+  bool has_conflict = false;
+  bool is_superseded = false;
+};
+
+// The writes of one connection that have the same PendingWrites::Registration.
+struct SavedWriteBatch {
+  void visit_state(auto& visit) {
+    visit(sequence, is_open, rank_time, accept_index, arrival_time, has_peer_closed, is_unordered, writes);
+  }
+
+  uint64_t sequence = 0;  // These four are the rank.
+  bool is_open = false;
+  TimePoint rank_time;
+  uint64_t accept_index = 0;
+  TimePoint arrival_time;
+  bool has_peer_closed = false;
+  bool is_unordered = false;
+  std::vector<SavedWrite> writes;
+};
+
+// See WriteSequencer.
+struct SavedWrites {
+  void visit_state(auto& visit) { visit(batches, has_peer_closed, may_be_abandoned); }
+
+  std::vector<SavedWriteBatch> batches;
+  bool has_peer_closed = false;
+  bool may_be_abandoned = false;
+};
+
 struct SavedSession {
   void visit_state(auto& visit) {
-    visit(decoder, credential, failed_authentication_count, upload, download, idle_time, dump);
+    visit(decoder, credential, failed_authentication_count, upload, download, idle_time, dump, writes);
   }
 
   // True if the session has executed a part of the first request of its input.
@@ -101,6 +140,7 @@ struct SavedSession {
   std::optional<SavedDownload> download;
   std::optional<TimePoint> idle_time;  // Of its last request, if no part of another has arrived.
   std::optional<SavedDump> dump;
+  std::optional<SavedWrites> writes;  // Only after TenantEndpoint::allow_saved_writes.
 };
 
 struct SavedConnection {

@@ -39,8 +39,10 @@ Suspension::~Suspension() {
 Result<> Suspension::hold_connections() {
   std::vector<TenantEndpoint*> endpoints;
   frontend_pause_ = components_.frontend.pause_threads();
-  components_.tenants.visit_endpoints(
-      [&](TenantEndpoint& endpoint) { endpoints.emplace_back(&endpoint)->set_held(true); });
+  components_.tenants.visit_endpoints([&](TenantEndpoint& endpoint) {
+    endpoints.emplace_back(&endpoint)->set_held(true);
+    endpoint.allow_saved_writes();
+  });
   for (Duration delay{};; delay = kHoldPollInterval) {
     frontend_pause_.reset();
     std::this_thread::sleep_for(delay);

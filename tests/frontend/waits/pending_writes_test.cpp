@@ -125,6 +125,46 @@ TEST(PendingWritesTest, OnlyACompletedSetSupersedesAndOnlyAWriteThatHasNotBeenAd
   EXPECT_EQ(first.admit_write(8, 1, kStartTime, /*is_set=*/true), Admission::kSkip);
 }
 
+TEST(PendingWritesTest, ARestoredTableHasTheSameOrderAndSkipsTheSameWrites) {
+  PendingWrites table;
+  PendingWrites::Client first(table, [] {});
+  PendingWrites::Client second(table, [] {});
+  first.add_writes({{{7, 10, true, true}, {8, 11, true, true}}},
+                   {.rank = {table.take_sequence()}, .has_peer_closed = true});
+  ASSERT_EQ(second.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kSupersede);
+  second.finish_superseding_write(7, 0, kStartTime, /*has_completed=*/true);
+  second.add_writes({{{8, 1}}}, {.rank = {table.take_sequence()}});
+  first.add_writes({{{7, 12, true, true}}}, {.rank = {table.take_sequence()}, .has_peer_closed = true});
+
+  PendingWrites next_table;
+  PendingWrites::Client next_first(next_table, [] {});
+  PendingWrites::Client next_second(next_table, [] {});
+  ASSERT_TRUE(next_second.restore_writes(second.save_writes(1)));
+  ASSERT_TRUE(next_first.restore_writes(first.save_writes(10)));
+  EXPECT_EQ(next_table.size(), 4);
+  EXPECT_EQ(next_table.take_sequence(), table.take_sequence());
+  EXPECT_EQ(next_second.admit_write(8, 0, kStartTime), Admission::kWait);
+  EXPECT_EQ(next_first.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kSkip);
+  EXPECT_EQ(next_first.admit_write(8, 1, kStartTime, /*is_set=*/true), Admission::kExecute);
+  next_first.remove_writes(2);
+  next_second.end_wait();
+  EXPECT_EQ(next_second.admit_write(8, 0, kStartTime), Admission::kExecute);
+  EXPECT_EQ(next_first.admit_write(7, 2, kStartTime, /*is_set=*/true), Admission::kExecute);
+}
+
+TEST(PendingWritesTest, MalformedSavedWritesAreRefused) {
+  PendingWrites table;
+  const SavedWriteBatch batch{.sequence = 1, .writes = {{.request_offset = 3}}};
+  for (const SavedWrites& saved : {SavedWrites{},
+                                   {.batches = {{.sequence = 1}}},
+                                   {.batches = {{.writes = {batch.writes[0], batch.writes[0]}}}},
+                                   {.batches = {batch, {.sequence = 1, .writes = {{.request_offset = 4}}}}},
+                                   {.batches = {batch, {.sequence = 2, .writes = batch.writes}}}}) {
+    EXPECT_FALSE(PendingWrites::Client(table, [] {}).restore_writes(saved));
+    EXPECT_TRUE(table.empty());
+  }
+}
+
 // A connection of the next test. Hash 0 stands for a flush.
 struct ModelConnection {
   explicit ModelConnection(PendingWrites& table) : client(table, [this] { is_waiting = false; }) {}
