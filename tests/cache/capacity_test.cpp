@@ -615,6 +615,25 @@ TEST(CapacityTest, ReserveOfALargeRemoteTierIsNotReportedAsFree) {
   EXPECT_EQ(harness.get_usage().free_remote_pages, 0);
 }
 
+TEST(CapacityTest, LocalPagesThatStandInForTheRemoteReserveAreNotReportedAsFree) {
+  constexpr uint32_t kAddedPageCount = 12;
+  CacheHarness harness({.local_pages = 1024, .remote_pages = 6000, .spare_pages = kAddedPageCount});
+  TestClient client(harness);
+  store_range(client, 0, 110'000, 1000);
+  harness.finish_maintenance();
+  const uint64_t evicted_count = harness.get_counter(Counter::kEvictedItems);
+  ASSERT_GT(evicted_count, 0);
+  harness.restore_local_pages();
+  harness.get_cache().release_remote_pages(1, kAddedPageCount / 2);
+  harness.finish_maintenance();
+  ASSERT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
+  const CacheUsage usage = harness.get_usage();
+  EXPECT_GT(usage.free_local_pages + usage.free_remote_pages, 0);
+  harness.get_cache().release_remote_pages(1, usage.free_local_pages + usage.free_remote_pages);
+  harness.finish_maintenance();
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), evicted_count);
+}
+
 TEST(CapacityTest, FreeLocalPagesReplaceReleasedRemoteOnes) {
   CacheHarness harness({.local_pages = 1024, .remote_pages = 1100, .spare_pages = 6});
   TestClient client(harness);

@@ -227,14 +227,17 @@ CacheUsage SpaceAccountant::get_usage(const SpaceSnapshot& snapshot) const {
   const int64_t free_remote_count = int64_t{remote.free_slot_count} +
                                     std::min<int64_t>(remote.directory_surplus, 0) +
                                     std::clamp<int64_t>(copy_count + local_count, 0, copy_count);
+  // Free local slots stand in for a remote reserve that is short, so the market must not give them away.
+  const int64_t remote_surplus =
+      std::min<int64_t>(free_remote_count, remote.usable_slot_count) - remote_reserve_count;
   const uint32_t metadata_count = store_.count_metadata_slots();
   return {
       .local_pages = snapshot.log.page_count,
       .remote_pages = remote.page_count,
       .index_pages = count_pages(metadata_count + geometry.slots_per_page - 1),
-      .free_local_pages = count_pages(snapshot.local_surplus + snapshot.release_count),
-      .free_remote_pages =
-          count_pages(std::min<int64_t>(free_remote_count, remote.usable_slot_count) - remote_reserve_count),
+      .free_local_pages = 
+          count_pages(snapshot.local_surplus + snapshot.release_count + std::min<int64_t>(remote_surplus, 0)),
+      .free_remote_pages = count_pages(remote_surplus),
       .min_local_pages = get_min_tenant_pages(store_.get_options().size_pages),
       .max_remote_pages = subtract_saturating(get_page_limit(), snapshot.log.page_count),
       .local_overhead_pages = local_overhead / static_cast<float>(geometry.slots_per_page),
