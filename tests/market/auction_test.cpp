@@ -83,6 +83,13 @@ TEST_F(AuctionTest, SupplyIgnoresARemainderBelowOneLot) {
   EXPECT_EQ(compute_supply(sellers_, 11, 1).idle_pages, 0);
 }
 
+TEST_F(AuctionTest, SupplyWithAMarginOfIdlePagesAlsoPricesTheNextPage) {
+  const PriceSchedule bids = make_schedule({{200, 100}});
+  ASSERT_EQ(run_auction({&bids, 0, 8}, sellers_), 8);
+  EXPECT_EQ(compute_supply(sellers_, 1, 1).idle_pages, 2);
+  EXPECT_EQ(compute_supply(sellers_, 1, 1).price, 2);
+}
+
 TEST_F(AuctionTest, PriceCapAppliesToItsPagesOnly) {
   sellers_[1].capped_pages = 7;
   sellers_[1].price_cap = make_live_price(0.5);

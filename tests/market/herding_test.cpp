@@ -3,6 +3,7 @@
 #include <chrono>
 #include <vector>
 
+#include "market/auction/auction.h"
 #include "market/auction/herding_limits.h"
 #include "tests/market/test_fleet.h"
 
@@ -76,6 +77,34 @@ TEST(HerdingTest, ALoneBuyerInALargeFleetEvictsNothingBesideTheOnlyIdleOffer) {
   tenants[0]->start_writes(kTestTenantPages + 8, 8s);
   fleet.run_for(9s);
   EXPECT_EQ(tenants[0]->get_evicted_pages(), 0);
+}
+
+// The buyer has been refused, so it does not ask for the idle page of one of its lenders.
+TEST(HerdingTest, IdlePagesThatABuyerIgnoresDoNotKeepItFromLivePages) {
+  TestFleet fleet;
+  TestTenant& buyer = fleet.add_empty_tenant(0);
+  const TestTenant& lender = fleet.add_empty_tenant(1);
+  fleet.add_empty_tenant(2);
+  for (size_t server = 3; server < 9; ++server)
+    fleet.add_tenant(server, 1, /*max_remote_pages=*/0).set_traffic(400, make_uniform_keys(63));
+  const auto offer_pages = [&](uint32_t page_count) {
+    fleet.reload_tenant(
+        lender, [&](TenantSettings& settings) { settings.floor_pages = kTestTenantPages - page_count; });
+  };
+  fleet.run_for(10ms);
+  offer_pages(8);
+  fleet.run_for(1min);
+  fleet.reserve_pages(buyer, 2 * kTestTenantPages);
+  fleet.run_step(2, [](Tracker& tracker, TimePoint now) { tracker.start_open_ended_drain(now); });
+  fleet.run_for(1s);
+  ASSERT_GT(fleet.get_status(2).counters.requests_refused, 0);
+  ASSERT_EQ(fleet.get_status(1).lent_pages, 8);
+  buyer.set_traffic(8000, make_uniform_keys(300));
+  fleet.reserve_pages(buyer, 0);
+  for (int step = 0; step < 100 && buyer.get_pages() < 150; ++step) fleet.run_for(100ms);
+  offer_pages(9);
+  fleet.run_for(12s);
+  EXPECT_GE(buyer.get_pages(), 280);
 }
 
 TEST(HerdingTest, AnIgnoredIdleOfferReturnsOnlyInPlaceOfLivePages) {
@@ -160,8 +189,10 @@ TEST(HerdingTest, RefusalsCountOnlyInALargeFleetAndWhileTheyAreFrequentAndRecent
 
 TEST(HerdingTest, AfterARefusalScarcePagesAreRequestedOnlyOnAFreshStatementAndOneAtATime) {
   const TenantState tenant{.settings = {.size_pages = 1000}};
-  const LenderCandidate scarce{.lender = 8, .price = kColdPrice, .idle_pages = 10, .supply_time = kNow};
-  const LenderCandidate ample{.lender = 8, .price = kColdPrice, .idle_pages = 200, .supply_time = kNow};
+  const LenderCandidate scarce{
+      .lender = 8, .price = kColdPrice, .idle_pages = 10, .supply_time = kNow, .has_session = true};
+  const LenderCandidate ample{
+      .lender = 8, .price = kColdPrice, .idle_pages = 200, .supply_time = kNow, .has_session = true};
   RefusalHistory history;
   EXPECT_FALSE(history.is_outdated(scarce, tenant, kNow + 1s));
   record_answers(history, 1, 0);
@@ -171,17 +202,32 @@ TEST(HerdingTest, AfterARefusalScarcePagesAreRequestedOnlyOnAFreshStatementAndOn
   EXPECT_FALSE(history.is_outdated(scarce, tenant, kNow + 1min));
   history.record_request(2, scarce);
   EXPECT_TRUE(history.is_outdated(ample, tenant, kNow));
+  history.remove_tenant(2);
+  EXPECT_FALSE(history.is_outdated(ample, tenant, kNow));
+}
+
+TEST(HerdingTest, NoRequestWaitsForIdlePagesThatNoRenewalRestates) {
+  const LenderCandidate offer{.lender = 8, .price = kColdPrice, .idle_pages = 10, .supply_time = kNow};
+  RefusalHistory history;
+  record_answers(history, 1, 0);
+  EXPECT_FALSE(history.is_outdated(offer, {.settings = {.size_pages = 1000}}, kNow + 5s));
 }
 
 TEST(HerdingTest, ABidNeedsAMarginOverTheStatedPrice) {
   const LenderCandidate live{.price = make_live_price(10)};
-  RefusalHistory history;
-  EXPECT_TRUE(history.is_marginal(live, make_live_price(11), kNow));
-  EXPECT_FALSE(history.is_marginal(live, make_live_price(14), kNow));
-  EXPECT_FALSE(history.is_marginal({.price = kColdPrice, .idle_pages = 2}, kCreditPrice, kNow));
-  record_answers(history, 1, 0);
-  EXPECT_TRUE(history.is_marginal({.price = kColdPrice, .idle_pages = 2}, kCreditPrice, kNow));
-  EXPECT_FALSE(history.is_marginal({.price = kColdPrice, .idle_pages = 3}, kCreditPrice, kNow));
+  EXPECT_TRUE(is_marginal(live, make_live_price(11)));
+  EXPECT_FALSE(is_marginal(live, make_live_price(14)));
+  EXPECT_FALSE(is_marginal({.price = kColdPrice, .idle_pages = 3}, kCreditPrice));
+}
+
+TEST(HerdingTest, WithoutItsTransientIdlePagesALenderHasThePriceOfItsLiveOnes) {
+  const auto get_price = [](Supply supply) {
+    ignore_transient_pages(supply);
+    return get_supply_price(supply);
+  };
+  EXPECT_EQ(get_price({.idle_pages = 2, .lendable_pages = 9, .price = 5}), make_live_price(5));
+  EXPECT_EQ(get_price({.idle_pages = 2, .lendable_pages = 2}), kUnavailablePrice);
+  EXPECT_EQ(get_price({.idle_pages = 3, .lendable_pages = 9}), kColdPrice);
 }
 
 TEST(HerdingTest, OnlyALargeFleetAvoidsPromotionsAtAHostWithFewIdlePages) {

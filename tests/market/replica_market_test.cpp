@@ -73,6 +73,28 @@ TEST_F(ReplicaMarketTest, WithoutReplicasNoRackOrLenderHoldsMuchMoreThanItsShare
   }
 }
 
+TEST_F(ReplicaMarketTest, TheTenantsOfAServerShareTheirLendersAndEachSpreadsItsPages) {
+  std::vector<TestTenant*> tenants{&borrower_, &fleet_.add_empty_tenant(0), &fleet_.add_empty_tenant(0)};
+  for (size_t server = 1; server <= 40; ++server) fleet_.add_empty_tenant(server);
+  fleet_.run_for(5s);
+  for (TestTenant* tenant : tenants) {
+    tenant->enable_replicas();
+    tenant->start_writes(kTestTenantPages + 32, 8s);
+  }
+  fleet_.run_for(12s);
+  size_t lender_count = 0;
+  for (size_t server = 1; server <= 40; ++server) {
+    const StatusSnapshot status = fleet_.get_status(server);
+    lender_count += status.lent_pages + status.replica_pages > 0 ? 1 : 0;
+    for (const LeaseSnapshot& lease : status.lent) EXPECT_LE(lease.page_count, 8);
+  }
+  EXPECT_LE(lender_count, 12);
+  for (const TenantSnapshot& tenant : fleet_.get_status(0).tenants) {
+    EXPECT_GE(tenant.remote_pages, 32);
+    EXPECT_EQ(tenant.replica_pages, tenant.remote_pages);
+  }
+}
+
 TEST_F(ReplicaMarketTest, AReservationIsSpreadToo) {
   borrow_pages(16, 0);
   fleet_.reserve_pages(borrower_, kTestTenantPages + 160);
@@ -133,12 +155,10 @@ TEST_F(ReplicaMarketTest, SuccessiveDrainsOfRacksKeepTheFirstCopiesSpread) {
   EXPECT_LE(drain_busiest_racks(8), 2.0 / 3);
 }
 
-// Expected to fail: see journal/replicas-check.md.
 TEST_F(ReplicaMarketTest, SuccessiveDrainsInALargeFleetKeepTheFirstCopiesSpread) {
   borrower_.enable_replicas();
   borrow_pages(64, 30);
-  const double max_share = drain_busiest_racks(12);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_share, 2.0 / 3), "max_share");
+  EXPECT_LE(drain_busiest_racks(12), 2.0 / 3);
 }
 
 // Expected to fail: see journal/replicas-check.md.

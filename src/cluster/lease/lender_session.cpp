@@ -202,7 +202,7 @@ void LenderSession::accept_returns(TenantId tenant, std::vector<LeasedPage> page
     return;
   }
   for (Notice& notice : lease.notices) {
-    notice.expiry = std::max(notice.expiry, context_.now + notice.progress_timeout);
+    extend_notice(notice);
     if (notice.destination == PageDestination{}) notice.deadline = notice.expiry;
   }
   std::ranges::stable_sort(lease.notices, {}, &Notice::deadline);
@@ -423,7 +423,7 @@ void LenderSession::attach_pages(const wire::TransferClaim& claim, const Lease& 
       effect::TransferPages{.borrower = borrower_, .generation = generation, .pages = std::move(indexes)});
   for (Notice notice : detached.notices) {
     // The former borrower has returned no page since the commit.
-    notice.expiry = std::max(notice.expiry, context_.now + notice.progress_timeout);
+    extend_notice(notice);
     add_notice(tenant, notice);
   }
 }
@@ -536,6 +536,10 @@ uint32_t LenderSession::cancel_overdue_notices(TenantId receiver) {
     }
   }
   return page_count;
+}
+
+void LenderSession::extend_notice(Notice& notice) const {
+  notice.expiry = std::max(notice.expiry, context_.now + notice.progress_timeout);
 }
 
 bool LenderSession::is_acknowledged(const Notice& notice) const {

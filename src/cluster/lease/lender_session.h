@@ -162,6 +162,8 @@ class LenderSession {
   void schedule_renewal();
   PendingChange& append_change();
   void acknowledge_changes(uint64_t sequence);
+  // Restarts its `progress_timeout`.
+  void extend_notice(Notice& notice) const;
   bool is_acknowledged(const Notice& notice) const;
   // When an owner's notice has been unacknowledged for kOverdueDelay, or is within that time of its expiry.
   TimePoint get_overdue_time() const;

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/arithmetic.h"
+#include "market/valuation/pacing.h"
 
 namespace memtide {
 namespace {
@@ -75,8 +76,9 @@ Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages, double de
     supply.idle_pages += share.idle_pages;
     supply.lendable_pages += share.lendable_pages;
   }
-  if (supply.idle_pages >= lot_pages) return supply;
-  supply.idle_pages = 0;
+  if (supply.idle_pages >= std::max(lot_pages, kMarginPages + 1)) return supply;
+  if (supply.idle_pages < lot_pages) supply.idle_pages = 0;
+  lot_pages = std::max(lot_pages, supply.idle_pages + 1);
   for (uint32_t page_count = 0; page_count < std::min(lot_pages, supply.lendable_pages);) {
     Seller& seller = find_cheapest_seller(sellers, demand_seconds);
     const Lot lot = get_next_lot(seller, demand_seconds);

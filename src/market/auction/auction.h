@@ -43,7 +43,7 @@ Supply count_supply(const Seller& seller);
 // What the sellers have left, with the page counts of the `unlisted` ones, which are not cheaper.
 // The price is that of the last of `lot_pages` pages, in the order in which a
 // buyer with `demand_seconds` would take them. Fewer idle pages than that count as none, so that a small
-// remainder attracts no requests.
+// remainder attracts no requests. Beside up to kMarginPages idle ones, the price is that of the next page.
 Supply compute_supply(std::vector<Seller> sellers, uint32_t lot_pages, double demand_seconds,
                       const Supply& unlisted = {});
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/arithmetic.h"
 #include "base/hash.h"
@@ -42,8 +43,6 @@ constexpr Duration kMaxSupplyAge = std::chrono::milliseconds(110);
 // Of the 24 idle offers that a server knows. With fewer, they may be all that the fleet has.
 constexpr uint32_t kMinCommonOfferCount = 12;
 
-bool is_transient(uint32_t idle_pages) { return idle_pages > 0 && idle_pages <= kMarginPages; }
-
 }  // namespace
 
 void LenderLoad::record_request(LeaseId lease, uint32_t page_count, TimePoint now) {
@@ -65,6 +64,10 @@ bool LenderLoad::is_overloaded(uint32_t idle_pages, uint32_t member_count, TimeP
 
 void RefusalHistory::record_request(TenantId tenant, const LenderCandidate& candidate) {
   offered_pages_[{tenant, candidate.lender}] = candidate.idle_pages;
+}
+
+void RefusalHistory::remove_tenant(TenantId tenant) {
+  std::erase_if(offered_pages_, [&](const auto& request) { return request.first.first == tenant; });
 }
 
 void RefusalHistory::record_outcome(const RequestOutcome& outcome, TimePoint now) {
@@ -97,25 +100,19 @@ void RefusalHistory::remove_stale_offers(std::vector<Offer>& offers) const {
 }
 
 bool RefusalHistory::allows_request(const LenderCandidate& candidate, TimePoint now) const {
-  if (is_transient(candidate.idle_pages)) return false;
   return is_exceptional(candidate.idle_pages) || (now >= pause_end_time_ && offered_pages_.empty());
 }
 
-bool RefusalHistory::is_contested(const LenderCandidate& candidate, TimePoint now) const {
-  return !candidate.price.is_idle() || now < refusal_time_ + kScarcityDuration;
-}
-
-bool RefusalHistory::is_marginal(const LenderCandidate& candidate, const Price& bid, TimePoint now) const {
-  if (!is_contested(candidate, now)) return false;
-  return candidate.price.is_idle() ? is_transient(candidate.idle_pages)
-                                   : bid.hits_per_second < kMinBidFactor * candidate.price.hits_per_second;
+bool RefusalHistory::has_recent_refusal(TimePoint now) const {
+  return now < refusal_time_ + kScarcityDuration;
 }
 
 bool RefusalHistory::is_outdated(const LenderCandidate& candidate, const TenantState& tenant,
                                  TimePoint now) const {
-  if (!is_contested(candidate, now)) return false;
+  if (candidate.price.is_idle() && !has_recent_refusal(now)) return false;
   const bool is_ample = candidate.idle_pages >= kAmpleSizeShare * tenant.settings.size_pages;
-  return (now > candidate.supply_time + kMaxSupplyAge && !is_ample) ||
+  const bool can_wait = !is_ample && (candidate.has_session || !candidate.price.is_idle());
+  return (can_wait && now > candidate.supply_time + kMaxSupplyAge) ||
          std::ranges::any_of(offered_pages_,
                              [&](const auto& request) { return request.first.second == candidate.lender; });
 }
@@ -124,12 +121,16 @@ bool RefusalHistory::is_exceptional(uint32_t idle_pages) const {
   return idle_pages > kExceptionalSizeFactor * std::exp2(refused_page_log_);
 }
 
-bool can_form_herd(uint32_t member_count) { return member_count >= kMinHerdingMemberCount; }
-
-void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count) {
-  if (member_count < kMinHerdingMemberCount) return;
-  std::erase_if(offers, [](const Offer& offer) { return is_transient(offer.supply.idle_pages); });
+bool is_marginal(const LenderCandidate& candidate, const Price& bid) {
+  return !candidate.price.is_idle() && bid.hits_per_second < kMinBidFactor * candidate.price.hits_per_second;
 }
+
+void ignore_transient_pages(Supply& supply) {
+  if (supply.idle_pages > kMarginPages) return;
+  supply.lendable_pages = subtract_saturating(supply.lendable_pages, std::exchange(supply.idle_pages, 0));
+}
+
+bool is_gossip_slow(uint32_t member_count) { return member_count >= kMinHerdingMemberCount; }
 
 void remove_rare_replica_offers(std::vector<Offer>& offers, uint32_t member_count, std::mt19937_64& random) {
   if (member_count < kMinHerdingMemberCount) return;
@@ -145,7 +146,7 @@ bool is_filling_host(const Supply& supply, uint32_t page_count, const TenantStat
 }
 
 uint32_t get_replica_host_count(uint32_t member_count) {
-  return member_count < kMinHerdingMemberCount ? 4 : 1;
+  return member_count < kMinHerdingMemberCount ? 4 : 2;
 }
 
 void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const OfferBuyer& buyer,
@@ -180,8 +181,7 @@ void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const Offe
 void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const Offer> thinned_offers,
                      absl::FunctionRef<bool()> needs_idle_offers) {
   const auto is_visible = [&](const LenderCandidate& candidate) {
-    return candidate.lease_pages > 0 ||
-           std::ranges::count(thinned_offers, candidate.lender, &Offer::lender) > 0;
+    return candidate.has_session || std::ranges::count(thinned_offers, candidate.lender, &Offer::lender) > 0;
   };
   const auto has_candidate = [&](bool expects_visible, bool expects_idle) {
     return std::ranges::any_of(candidates, [&](const LenderCandidate& candidate) {

@@ -42,26 +42,26 @@ class RefusalHistory {
  public:
   void record_request(TenantId tenant, const LenderCandidate& candidate);
   void record_outcome(const RequestOutcome& outcome, TimePoint now);
+  // Its open requests get no outcome.
+  void remove_tenant(TenantId tenant);
   bool has_many_refusals(uint32_t member_count, TimePoint now) const;
   // These two require has_many_refusals.
   // Erases the gossiped offers of idle pages, unless they are exceptional. The lender's own tenants and
   // borrowers learn of such pages first, and take them.
   void remove_stale_offers(std::vector<Offer>& offers) const;
-  // False during a pause or an open request, unless `candidate` is exceptional. Also false for the few idle
-  // pages by which a cache's use varies.
+  // False during a pause or an open request, unless `candidate` is exceptional.
   bool allows_request(const LenderCandidate& candidate, TimePoint now) const;
 
   void visit_state(auto& visit) {
     visit(offered_pages_, score_, refused_page_log_, refusal_time_, pause_end_time_);
   }
-  // These two are true only for live pages, or within a minute of a refusal.
-  // The candidate has only transient idle pages, or a price that may have passed `bid` by now.
-  bool is_marginal(const LenderCandidate& candidate, const Price& bid, TimePoint now) const;
-  // Other requests may have taken its pages since it stated them. Its next renewal will tell.
+  // True within a minute of a refusal.
+  bool has_recent_refusal(TimePoint now) const;
+  // Other requests may have taken its pages since it stated them. For idle pages this requires
+  // has_recent_refusal, and an offer's age counts only if a renewal will replace it.
   bool is_outdated(const LenderCandidate& candidate, const TenantState& tenant, TimePoint now) const;
 
  private:
-  bool is_contested(const LenderCandidate& candidate, TimePoint now) const;
   // True for many more idle pages than the refused offers had, as at a server that has just joined.
   bool is_exceptional(uint32_t idle_pages) const;
 
@@ -73,9 +73,14 @@ class RefusalHistory {
   TimePoint pause_end_time_;
 };
 
-// In a large fleet, erases the offers of the few idle pages by which a cache's use varies. They are gone
-// before gossip has spread them.
-void remove_transient_offers(std::vector<Offer>& offers, uint32_t member_count);
+// True for live pages whose price may have passed `bid` by now.
+bool is_marginal(const LenderCandidate& candidate, const Price& bid);
+
+// Leaves only the live pages of a supply with the few idle pages by which a cache's use varies. A buyer that
+// will not ask for those must not take them for the price to beat.
+void ignore_transient_pages(Supply& supply);
+// True in a large fleet, where such pages are gone before gossip has spread their offer.
+bool is_gossip_slow(uint32_t member_count);
 
 // In a large fleet, the few servers that have room for replicas are known to all others, whose replicas can
 // wait. Erases all offers with a probability that rises as such servers become rare.
@@ -87,8 +92,9 @@ void remove_rare_replica_offers(std::vector<Offer>& offers, uint32_t member_coun
 bool is_filling_host(const Supply& supply, uint32_t page_count, const TenantState& tenant,
                      uint32_t member_count);
 
-// Promotions turn replicas into first copies, so a tenant spreads them over this many hosts. It is 1 in a
-// large fleet, where more raise the peak of requests at one lender. See journal/replicas-check.md.
+// Promotions turn replicas into first copies, so no host gets copies of more than one in this many of a
+// tenant's remote pages. It is lower in a large fleet, where further hosts raise the peak of requests at one
+// lender. See journal/replicas-check.md.
 uint32_t get_replica_host_count(uint32_t member_count);
 
 struct OfferBuyer {
@@ -104,8 +110,5 @@ void sample_offers(std::vector<Offer>& offers, uint32_t member_count, const Offe
 // for a buyer that `needs_idle_offers`, or that would take a remaining lender's live pages.
 void thin_candidates(std::vector<LenderCandidate>& candidates, std::span<const Offer> thinned_offers,
                      absl::FunctionRef<bool()> needs_idle_offers);
-
-// False in a fleet with too few buyers for their refused requests to cost anything.
-bool can_form_herd(uint32_t member_count);
 
 }  // namespace memtide

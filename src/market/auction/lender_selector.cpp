@@ -36,7 +36,7 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
   });
   std::vector<LenderCandidate> candidates;
   const auto add_candidate = [&](Incarnation lender, const Supply& supply, TimePoint supply_time,
-                                 uint32_t lease_pages) {
+                                 uint32_t lease_pages, bool has_session) {
     Price price = get_supply_price(supply).amortize_cost(demand_seconds);
     if (const auto found = contacts_.find(lender);
         found != contacts_.end() && now < found->second.quote_end_time) {
@@ -47,7 +47,8 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
                             .price = price,
                             .idle_pages = price.is_idle() ? supply.idle_pages : 0,
                             .lease_pages = lease_pages,
-                            .supply_time = supply_time});
+                            .supply_time = supply_time,
+                            .has_session = has_session});
   };
 
   std::vector<Incarnation> current_lenders;
@@ -57,7 +58,8 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
     current_lenders.push_back(lease.lender);
     lender_count += lease.page_count > 0 ? 1 : 0;
     if (lease.pending_recall_pages == 0)
-      add_candidate(lease.lender, lease.lender_supply, lease.supply_time, lease.page_count);
+      add_candidate(lease.lender, lease.lender_supply, lease.supply_time, lease.page_count,
+                    /*has_session=*/true);
   }
   const auto is_new = [&](Incarnation lender) {
     return std::ranges::find(current_lenders, lender) == current_lenders.end();
@@ -65,8 +67,16 @@ std::vector<LenderCandidate> LenderSelector::list_candidates(TenantId tenant,
   const auto pending_count = static_cast<size_t>(std::ranges::count_if(
       contacts_, [&](const auto& entry) { return entry.second.has_open_request && is_new(entry.first); }));
   if (lender_count + pending_count >= kMaxLendersPerTenant) return candidates;
+  // Other tenants' lenders are worth sharing only for their idle pages, which gossip may not have reported.
+  for (const BorrowedLease& lease : leases) {
+    if (lease.lender_supply.idle_pages <= kMarginPages || lease.pending_recall_pages > 0 ||
+        !is_new(lease.lender))
+      continue;
+    current_lenders.push_back(lease.lender);
+    add_candidate(lease.lender, lease.lender_supply, lease.supply_time, 0, /*has_session=*/true);
+  }
   for (const Offer& offer : offers) {
-    if (is_new(offer.lender)) add_candidate(offer.lender, offer.supply, offer.time, 0);
+    if (is_new(offer.lender)) add_candidate(offer.lender, offer.supply, offer.time, 0, /*has_session=*/false);
   }
   // Offers also arrive through third parties, so a lender that has timed out is retried early only if needed.
   if (std::ranges::none_of(candidates, &LenderCandidate::idle_pages)) end_timeout_backoffs(offers);
@@ -104,6 +114,10 @@ std::optional<LenderCandidate> LenderSelector::choose_lender(std::span<const Len
   if (is_waiting_for_preferred || std::ranges::any_of(eligible, is_preferred)) {
     std::erase_if(eligible, std::not_fn(is_preferred));
   }
+  const auto is_shared = [&](const LenderCandidate& candidate) {
+    return candidate.has_session && !is_concentrated(candidate, tenant);
+  };
+  if (std::ranges::any_of(eligible, is_shared)) std::erase_if(eligible, std::not_fn(is_shared));
   if (eligible.empty()) return std::nullopt;
 
   const auto get_rank = [&](const LenderCandidate& candidate) {

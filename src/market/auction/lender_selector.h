@@ -24,17 +24,20 @@ struct LenderCandidate {
   uint32_t idle_pages = 0;
   uint32_t lease_pages = 0;  // That the tenant holds there.
   RackId rack = 0;
-  uint32_t rack_pages = 0;  // That it holds in that rack.
-  TimePoint supply_time;    // When the lender stated its supply.
+  uint32_t rack_pages = 0;   // That it holds in that rack.
+  TimePoint supply_time;     // When the lender stated its supply.
+  bool has_session = false;  // A tenant of this server has pages there, so renewals repeat that statement.
 };
 
 class LenderSelector {
  public:
-  // The lenders that have pages for `tenant`, including those at which it has an open request.
+  // The lenders that have pages for `tenant`, including those at which it has an open request. `leases` are
+  // those of all of the server's tenants.
   std::vector<LenderCandidate> list_candidates(TenantId tenant, std::span<const BorrowedLease> leases,
                                                std::span<const Offer> offers, double demand_seconds,
                                                TimePoint now);
-  // Picks among the candidates up to `price_limit` that have no open request.
+  // Picks among the candidates up to `price_limit` that have no open request. It prefers the tenant's
+  // lenders, and then the server's, since each further one costs connections and heartbeats.
   std::optional<LenderCandidate> choose_lender(std::span<const LenderCandidate> candidates,
                                                const Price& price_limit, const TenantState& tenant,
                                                std::mt19937_64& random) const;

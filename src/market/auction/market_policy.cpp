@@ -135,13 +135,16 @@ class UtilityMarketPolicy final : public MarketPolicy {
   // Whether idle pages that the tenant can fill in time are for sale, at this server or in an offer.
   bool can_buy_idle_pages(const MarketView& view, const TenantAccount& account) const;
   bool should_limit_requests(const MarketView& view, const TenantAccount& account) const;
+  // True if `page_count` pages at `price` would gain the tenant little.
+  bool can_defer_request(const TenantAccount& account, uint32_t page_count, const Price& price) const;
   // True if a request for `page_count` pages would gain little, and is likely to be refused. Sets
   // `awaits_supply`.
   bool should_defer_request(const TenantAccount& account, const LenderCandidate& candidate,
                             uint32_t page_count, TimePoint now);
   // The lenders whose price is below the tenant's remote bid.
   std::vector<LenderCandidate> list_lenders(const MarketView& view, const TenantAccount& account,
-                                            std::span<const BorrowedLease> leases, std::vector<Offer> offers);
+                                            std::span<const BorrowedLease> held_leases,
+                                            std::vector<Offer> offers);
   void request_remote_pages(Market& market, const TenantAccount& account, uint32_t page_count,
                             std::vector<LenderCandidate> candidates);
   // Replaces remote pages by idle local ones, and returns idle borrowed pages, remote ones first.
@@ -157,8 +160,11 @@ class UtilityMarketPolicy final : public MarketPolicy {
 TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   const TimePoint now = market.get_time();
   local_market_.update_accounts(market);
-  std::erase_if(buyers_,
-                [&](const auto& entry) { return !local_market_.get_accounts().contains(entry.first); });
+  std::erase_if(buyers_, [&](const auto& entry) {
+    const bool is_removed = !local_market_.get_accounts().contains(entry.first);
+    if (is_removed) refusals_.remove_tenant(entry.first);
+    return is_removed;
+  });
   const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
   if (market.get_mode() == TradingMode::kOff) {
     for (const auto& [id, account] : local_market_.get_accounts()) {
@@ -347,13 +353,17 @@ bool UtilityMarketPolicy::should_limit_requests(const MarketView& view, const Te
          refusals_.has_many_refusals(view.get_member_count(), view.get_time());
 }
 
+bool UtilityMarketPolicy::can_defer_request(const TenantAccount& account, uint32_t page_count,
+                                            const Price& price) const {
+  return options_.tracks_refusals && can_forgo_pages(account) &&
+         account.estimate_gain_share(page_count, price) <= kMaxDeferredGainShare;
+}
+
 bool UtilityMarketPolicy::should_defer_request(const TenantAccount& account, const LenderCandidate& candidate,
                                                uint32_t page_count, TimePoint now) {
   if (candidate.idle_pages > 0) page_count = std::min(page_count, candidate.idle_pages);
-  if (!options_.tracks_refusals || !can_forgo_pages(account) ||
-      account.estimate_gain_share(page_count, candidate.price) > kMaxDeferredGainShare)
-    return false;
-  if (refusals_.is_marginal(candidate, account.get_remote_bid(), now)) return true;
+  if (!can_defer_request(account, page_count, candidate.price)) return false;
+  if (is_marginal(candidate, account.get_remote_bid())) return true;
   const bool is_outdated = refusals_.is_outdated(candidate, account.get_state(), now);
   buyers_[account.get_state().id].awaits_supply |= is_outdated;
   return is_outdated;
@@ -361,13 +371,21 @@ bool UtilityMarketPolicy::should_defer_request(const TenantAccount& account, con
 
 std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView& view,
                                                                const TenantAccount& account,
-                                                               std::span<const BorrowedLease> leases,
+                                                               std::span<const BorrowedLease> held_leases,
                                                                std::vector<Offer> offers) {
   if (view.get_mode() != TradingMode::kFleet || account.get_remote_allowance_pages() == 0) return {};
   const TenantState& state = account.get_state();
   const bool limits_requests = should_limit_requests(view, account);
-  if (options_.thins_offers && can_forgo_pages(account))
-    remove_transient_offers(offers, view.get_member_count());
+  const bool expects_refusals = limits_requests || (refusals_.has_recent_refusal(view.get_time()) &&
+                                                    can_defer_request(account, 1, kColdPrice));
+  std::vector<BorrowedLease> leases(held_leases.begin(), held_leases.end());
+  if (expects_refusals) {
+    for (BorrowedLease& lease : leases) ignore_transient_pages(lease.lender_supply);
+  }
+  if (expects_refusals ||
+      (options_.thins_offers && can_forgo_pages(account) && is_gossip_slow(view.get_member_count()))) {
+    for (Offer& offer : offers) ignore_transient_pages(offer.supply);
+  }
   if (limits_requests) refusals_.remove_stale_offers(offers);
   std::vector<LenderCandidate> candidates = buyers_[state.id].selector.list_candidates(
       state.id, leases, offers, account.get_demand_seconds(), view.get_time());
@@ -375,6 +393,13 @@ std::vector<LenderCandidate> UtilityMarketPolicy::list_lenders(const MarketView&
     // A few idle pages would not even open the remote tier.
     return candidate.price >= bid ||
            (candidate.price.is_idle() && candidate.idle_pages <= account.get_opening_pages());
+  });
+  // No renewal will confirm such a price, so it must not keep the tenant from pages at a higher one.
+  const uint32_t demand_pages = std::max(1U, account.get_demand_pages(state.pending_recall_pages));
+  std::erase_if(candidates, [&](const LenderCandidate& candidate) {
+    return !candidate.has_session && !candidate.price.is_idle() &&
+           refusals_.is_outdated(candidate, state, view.get_time()) &&
+           can_defer_request(account, demand_pages, candidate.price);
   });
   if (limits_requests) {
     std::erase_if(candidates, [&](const LenderCandidate& candidate) {
@@ -418,7 +443,7 @@ void UtilityMarketPolicy::request_remote_pages(Market& market, const TenantAccou
         std::max(max_page_count, spreads_pages ? spread_candidates(eligible, account.get_state(), page_count)
                                                : kUnlimitedPages);
     std::erase_if(eligible, [&](const LenderCandidate& other) {
-      return can_form_herd(market.get_member_count()) && other.price <= std::min(price_limit, bid) &&
+      return other.price <= std::min(price_limit, bid) &&
              should_defer_request(account, other, page_count, market.get_time());
     });
     const std::optional<LenderCandidate> candidate =

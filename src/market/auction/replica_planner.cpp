@@ -17,10 +17,12 @@ namespace {
 constexpr size_t kMaxOpenRequests = 4;
 
 struct Host {
+  enum class Source : uint8_t { kTenant, kServer, kGossip };  // Who already uses it. In order of preference.
+
   Incarnation lender = 0;
   RackId rack = 0;
   uint32_t page_count = 0;  // On offer.
-  bool is_new = false;
+  Source source = Source::kTenant;
 };
 
 // The tenant's lenders and the others that it may ask, as far as they offer replica pages.
@@ -36,15 +38,22 @@ std::vector<Host> list_hosts(const MarketView& view, TenantId tenant, std::span<
   }
   std::vector<Host> hosts;
   for (const auto& [lender, page_count] : current) {
-    if (page_count > 0) hosts.push_back({lender, view.get_rack(lender), page_count, false});
+    if (page_count > 0) hosts.push_back({lender, view.get_rack(lender), page_count, Host::Source::kTenant});
   }
   if (current.size() >= kMaxLendersPerTenant) return hosts;
+  const auto add_host = [&](Incarnation lender, uint32_t page_count, Host::Source source) {
+    if (current.emplace(lender, page_count).second && page_count > 0)
+      hosts.push_back({lender, view.get_rack(lender), page_count, source});
+  };
+  for (const BorrowedLease& lease : leases) {
+    add_host(lease.lender, lease.pending_recall_pages > 0 ? 0 : lease.lender_supply.replica_pages,
+             Host::Source::kServer);
+  }
+  for (const ReplicaLease& lease : replica_leases)
+    add_host(lease.lender, lease.lender_supply.replica_pages, Host::Source::kServer);
   std::vector<Offer> offers = view.get_offers();
   remove_rare_replica_offers(offers, view.get_member_count(), random);
-  for (const Offer& offer : offers) {
-    if (offer.supply.replica_pages > 0 && !current.contains(offer.lender))
-      hosts.push_back({offer.lender, view.get_rack(offer.lender), offer.supply.replica_pages, true});
-  }
+  for (const Offer& offer : offers) add_host(offer.lender, offer.supply.replica_pages, Host::Source::kGossip);
   return hosts;
 }
 
@@ -65,10 +74,13 @@ void request_replicas(Market& market, const TenantAccount& account, std::span<co
 
   std::vector<Host> hosts = list_hosts(market, tenant, leases, replica_leases, random);
   std::ranges::shuffle(hosts, random);
-  std::ranges::stable_sort(hosts, {}, &Host::is_new);
+  std::ranges::stable_sort(hosts, {}, &Host::source);
   std::map<Incarnation, uint32_t> held_pages;
   for (const ReplicaLease& lease : replica_leases) {
     if (lease.tenant == tenant) held_pages[lease.lender] = lease.page_count;
+  }
+  for (const BorrowedLease& lease : leases) {
+    if (lease.tenant == tenant) held_pages[lease.lender] += lease.page_count;
   }
   size_t request_count = 0;
   for (uint32_t host_count = get_replica_host_count(market.get_member_count());
@@ -85,8 +97,8 @@ void request_replicas(Market& market, const TenantAccount& account, std::span<co
         page_count += count;
       }
       if (page_count == 0) continue;
-      if (market.request_replica_pages(tenant, host.lender, page_count) == 0 || host.is_new ||
-          ++request_count == kMaxOpenRequests)
+      if (market.request_replica_pages(tenant, host.lender, page_count) == 0 ||
+          host.source != Host::Source::kTenant || ++request_count == kMaxOpenRequests)
         return;
     }
   }
