@@ -205,7 +205,7 @@ MUTATIONS = [
              "notice.value_or(kDrainStallTimeout), {.text", "{}, {.text",
              ["end_to_end_test"]),
     Mutation("extension of a notice by returned pages", "src/cluster/lease/lender_session.cpp",
-             "context_.now + notice.progress_timeout);\n    if", "context_.now);\n    if", ["tracker_test"]),
+             "context_.now + notice.progress_timeout", "context_.now", ["tracker_test"]),
     Mutation("idle pages for a late recall", "src/market/auction/market_policy.cpp",
              "account.get_bridging_pages()", "0 * account.get_bridging_pages()", ["market_test"]),
     Mutation("invalidation of a warming source", "src/frontend/session/warming_gate.cpp",
