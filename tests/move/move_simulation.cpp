@@ -224,7 +224,7 @@ class MoveSimulation::Departure final : public DepartingTenant {
   }
   Result<Snapshot> take_snapshot() override {
     process_.is_cache_paused = true;
-    Snapshot snapshot{.page_count = start_round().page_count};
+    Snapshot snapshot{.page_count = start_round().page_count, .manifest_parts = {"part"}};
     for (size_t key = 0; key < page_count_; ++key) snapshot.changes.push_back(encode_changes(key));
     return snapshot;
   }
@@ -256,7 +256,9 @@ class MoveSimulation::Arrival final : public ArrivingTenant {
     });
   }
   // Whatever the delays, the tenant's clock never gains, and loses no more than the fastest request took.
-  Result<> restore_snapshot(std::string_view /*state*/, ClockReading clock_lead) override {
+  Result<> restore_snapshot(std::span<const std::string> manifest_parts, std::string_view /*state*/,
+                            ClockReading clock_lead) override {
+    process_.simulation.require(manifest_parts.size() == 1, "the manifest is incomplete");
     const Duration error = clock_lead.unix_time + seconds(1000 * process_.index);
     process_.simulation.require(error <= Duration::zero() && error > -milliseconds(10),
                                 "the tenant's clock steps");

@@ -33,6 +33,10 @@ class Reception {
         if (progress_) progress_ = apply_changes(frame->payload);
         continue;
       }
+      if (frame->type == MoveFrameType::kManifestPart) {
+        if (stage_ == Stage::kPrepared) manifest_parts_.emplace_back(frame->payload);
+        continue;
+      }
       if (progress_) progress_ = execute_request(*frame);
       const MoveFrame reply = progress_ ? MoveFrame{MoveFrameType::kAcceptance, move_.endpoints}
                                         : MoveFrame{MoveFrameType::kRefusal, progress_.error()};
@@ -80,7 +84,9 @@ class Reception {
     if (frame.type == MoveFrameType::kPrepare && stage_ == Stage::kAdmitted)
       return host_.record_arrival(move_).map([&] { stage_ = Stage::kPrepared; });
     if (frame.type == MoveFrameType::kRestore && stage_ == Stage::kPrepared)
-      return tenant_->restore_snapshot(request.state, clock_lead_).map([&] { stage_ = Stage::kRestored; });
+      return tenant_->restore_snapshot(manifest_parts_, request.state, clock_lead_).map([&] {
+        stage_ = Stage::kRestored;
+      });
     return make_error("a frame of type {} is unknown or out of order", static_cast<int>(frame.type));
   }
 
@@ -101,6 +107,7 @@ class Reception {
   const Duration timeout_ = environment_.get_timeouts().reply;
   Move move_;
   std::unique_ptr<ArrivingTenant> tenant_;
+  std::vector<std::string> manifest_parts_;
   Stage stage_ = Stage::kNew;
   Result<> progress_;  // After an error, every request is refused with it.
   uint32_t page_count_ = 0;

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,7 +24,8 @@ class DepartingTenant {
   struct Snapshot {
     std::vector<std::string> changes;  // The last round.
     uint32_t page_count = 0;
-    std::string state;  // For ArrivingTenant::restore_snapshot.
+    std::vector<std::string> manifest_parts;  // These two are for ArrivingTenant::restore_snapshot.
+    std::string state;
     uint64_t item_count = 0;
   };
 
@@ -50,7 +52,8 @@ class ArrivingTenant {
   virtual Result<> wait_for_pages(uint32_t page_count) = 0;
   virtual Result<> apply_changes(std::string_view changes) = 0;
   // `clock_lead` is the source's clocks less this server's. At most one call.
-  virtual Result<> restore_snapshot(std::string_view state, ClockReading clock_lead) = 0;
+  virtual Result<> restore_snapshot(std::span<const std::string> manifest_parts, std::string_view state,
+                                    ClockReading clock_lead) = 0;
   // Adopts the leases that their lenders pass on in time, and drops the other remote pages.
   virtual void finish_arrival(std::string_view lease_ticket) = 0;
 };

@@ -8,7 +8,8 @@
 //   further rounds          kChanges ->      (kReserve starts each round)
 //   hold_clients
 //   the last round          kChanges ->
-//   the manifest            kRestore ->      restores it, and serves nobody
+//   the manifest       kManifestPart ->
+//                           kRestore ->      restores it, and serves nobody
 //   COMMIT, forward_clients kVerdict ->      adopts the leases, open_endpoint
 //                        <- kServing
 //   remove_tenant        <- kConfirmed       after confirm_arrival
@@ -40,6 +41,7 @@ enum class MoveFrameType : uint8_t {
   kPrepare,    // Likewise.
   kRestore,    // Likewise.
   kChanges,    // For ArrivingTenant::apply_changes.
+  kManifestPart,
   kAcceptance,
   kRefusal,
   kQuery,    // The MoveId. It starts a connection from the destination, and kVerdict answers it.

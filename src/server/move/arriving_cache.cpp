@@ -56,7 +56,8 @@ class ArrivingCache final : public ArrivingTenant {
     return SlotCopier::apply_changes(changes, control_.get_arena(), pages_);
   }
 
-  Result<> restore_snapshot(std::string_view bytes, ClockReading clock_lead) override {
+  Result<> restore_snapshot(std::span<const std::string> manifest_parts, std::string_view bytes,
+                            ClockReading clock_lead) override {
     TenantSnapshotState state;
     if (Result<> decoded = decode_state(bytes, state); !decoded) return decoded;
     TenantManifest::Relocation relocation{.steady_clock_shift = -clock_lead.steady_time,
@@ -66,7 +67,8 @@ class ArrivingCache final : public ArrivingTenant {
     }
     reserved_pages_ = state.reserved_pages;
     reservation_end_ = Clock::now() + state.reservation_remaining;
-    return TenantManifest::open_manifest(state.manifest_parts)
+    const std::vector<std::string_view> parts(manifest_parts.begin(), manifest_parts.end());
+    return TenantManifest::open_manifest(parts)
         .and_then([&](const TenantManifest& manifest) {
           return control_.run_task(
               [&](const Context&) { return managed_->restore_arrival(manifest, relocation); });

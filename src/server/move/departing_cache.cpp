@@ -57,10 +57,8 @@ class DepartingCache final : public DepartingTenant {
         snapshot.changes.resize(copier_.start_round());
         run_state_tasks(snapshot.changes.size(),
                         [&](size_t step) { snapshot.changes[step] = copier_.encode_changes(step); });
-        const std::vector<std::string> parts = managed_.save_manifest();
-        snapshot.state = encode_state(TenantSnapshotState{{parts.begin(), parts.end()},
-                                                          copier_.get_page_positions(),
-                                                          status.reserved_pages,
+        snapshot.manifest_parts = managed_.save_manifest();
+        snapshot.state = encode_state(TenantSnapshotState{copier_.get_page_positions(), status.reserved_pages,
                                                           status.reservation_remaining});
         snapshot.page_count = copier_.get_image_page_count();
         snapshot.item_count = managed_.get_cache()->get_usage(context.now).item_count;

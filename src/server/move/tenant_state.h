@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "cache/manifest/slot_copier.h"
@@ -22,11 +21,8 @@ struct TenantDescription {
 };
 
 struct TenantSnapshotState {
-  void visit_state(auto& visit) {
-    visit(manifest_parts, page_positions, reserved_pages, reservation_remaining);
-  }
+  void visit_state(auto& visit) { visit(page_positions, reserved_pages, reservation_remaining); }
 
-  std::vector<std::string_view> manifest_parts;
   SlotCopier::PagePositions page_positions;
   uint32_t reserved_pages = 0;
   Duration reservation_remaining{};
