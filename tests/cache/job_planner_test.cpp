@@ -52,6 +52,16 @@ TEST(JobPlannerTest, AFullTenantEvictsOnlyOnceNothingElseFreesASlot) {
   EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kDropCleanCopy);
 }
 
+TEST(JobPlannerTest, CompressionDoesNotDelayTheReleaseOfAnOverflowingTenant) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  snapshot.findings.compression.has_work = true;
+  snapshot.remote.free_slot_count = 0;
+  snapshot.remote.releasing_slot_count = 100;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kCompress) << "the items may fit once they are compressed";
+  snapshot.budget.eviction_share = 0.5;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictRemote);
+}
+
 TEST(JobPlannerTest, GarbageBehindABusyLinkDelaysAnEvictionUntilAWriterMayNotWait) {
   SpaceSnapshot snapshot = make_full_borrower();
   take_slots(snapshot, 2);

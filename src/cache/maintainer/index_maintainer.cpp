@@ -10,6 +10,8 @@ namespace memtide {
 namespace {
 
 constexpr Duration kMaxGrowthWait = std::chrono::milliseconds(200);
+// The next step reclaims them under the Log's mutex, which writers need.
+constexpr size_t kFreedSegmentsPerStep = 1024;
 
 // The items with which a borrower's metadata reaches its limit. Those in the other local slots need no
 // directory.
@@ -129,8 +131,13 @@ MaintenanceStatus IndexMaintainer::run_sweep_step(ThreadState& state) {
     store_.remove_lost_entries(next_swept_shard_++, state);
   }
   if (next_swept_shard_ < shard_count) return MaintenanceStatus::kWorking;
+  const size_t freed_count = std::min(swept_segments_.size(), kFreedSegmentsPerStep);
+  for (Segment* segment : std::span(swept_segments_).last(freed_count))
+    store_.get_log().free_segment(*segment);
+  swept_segments_.resize(swept_segments_.size() - freed_count);
+  if (!swept_segments_.empty()) return MaintenanceStatus::kWorking;
+  swept_segments_.shrink_to_fit();
   next_swept_shard_ = 0;
-  for (Segment* segment : std::exchange(swept_segments_, {})) store_.get_log().free_segment(*segment);
   has_flushed_entries_ = std::ranges::any_of(
       dropped_segments_, [](const Segment* segment) { return segment->drop_cause == Cause::kFlushed; });
   is_idle_ = false;

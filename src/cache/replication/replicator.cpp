@@ -27,6 +27,8 @@ constexpr double kMinMaxBusyCount = 1.0 / 4;
 // A tenant asks for no more pages than it fills in about a second, so that few are granted in vain.
 constexpr uint64_t kMaxUnusedBytes = 256 * kMiB;
 
+uint32_t count_segment_ids(const Log& log) { return log.get_end_id() - kFirstSegmentId; }
+
 bool has_first_copy_transfers(const RemoteStatus& remote, const Replicator::Load& load) {
   return load.has_staged_segments || remote.upload_count + remote.move_count + remote.read_count > 0;
 }
@@ -122,7 +124,8 @@ bool Replicator::is_census_due(const RemoteStatus& remote) const {
       count_change(&RemoteStatus::usable_slot_count) + count_change(&RemoteStatus::free_slot_count) +
       (page_count * geometry_.slots_per_page) +
       ((tier_.get_replicated_bytes() - counted_bytes_) / geometry_.segment_bytes);
-  return (interval_count_ * kSegmentsPerInterval) + (change_count * kSegmentsPerChange) >= log_.get_end_id();
+  return (interval_count_ * kSegmentsPerInterval) + (change_count * kSegmentsPerChange) >=
+         count_segment_ids(log_);
 }
 
 void Replicator::add_target_page(const SegmentCopies& segment) {
@@ -141,7 +144,7 @@ bool Replicator::continue_census(TimePoint now, const RemoteStatus& remote, bool
       return false;
     }
     next_id_ = kFirstSegmentId;
-    segments_.reserve(log_.get_end_id());
+    segments_.reserve(count_segment_ids(log_));
   }
   const size_t first_index = segments_.size();
   const SegmentId end_id = std::min(next_id_ + kSegmentsPerStep, log_.get_end_id());
@@ -166,7 +169,7 @@ void Replicator::finish_census(TimePoint now, const RemoteStatus& remote, bool i
   has_lasting_uploads_ = expiring_count <= segments_.size();
 
   // Their copies make the next census due.
-  const size_t max_count = kSegmentsPerInterval + (log_.get_end_id() / kSegmentsPerChange);
+  const size_t max_count = kSegmentsPerInterval + (count_segment_ids(log_) / kSegmentsPerChange);
   candidates_ = {};
   next_candidate_ = 0;
   for (const SegmentCopies& segment :

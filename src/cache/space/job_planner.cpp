@@ -282,10 +282,12 @@ class Planner {
            !refused_kinds_[static_cast<size_t>(JobKind::kDemote)] &&
            snapshot_.get_remote_surplus() > snapshot_.output_reserve_count;
   }
-  // Instead of an eviction or a demotion, while the writers have slots.
+  // Instead of an eviction or a demotion, while the writers have slots. An overflowing tenant can have plain
+  // values without an end, so a release of leased pages would miss its notice.
   bool should_compress() const {
     return findings_.compression.has_work && can_start(JobKind::kCompress) &&
            !snapshot_.wait.bypasses_network &&
+           !(count_unmoved_slots() > 0 && snapshot_.budget.is_overflowing()) &&
            snapshot_.log.client_slot_count + snapshot_.clean_count > snapshot_.get_min_writer_count();
   }
   // Plain values may fit once they are compressed, unless new keys force evictions anyway. A writer waits for

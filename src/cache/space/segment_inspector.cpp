@@ -29,7 +29,7 @@ MaintenanceStatus SegmentInspector::run_step(const SpaceSnapshot& snapshot) {
   if (next_id_ == kNoInspection) return MaintenanceStatus::kIdle;
   if (next_id_ == kFirstSegmentId) {
     inspection_time_ = snapshot.unix_now;
-    due_time_ = inspection_time_ + (store_.get_log().get_end_id() / kSegmentsPerSecond);
+    due_time_ = inspection_time_ + ((store_.get_log().get_end_id() - kFirstSegmentId) / kSegmentsPerSecond);
     flushed_segments_.start_inspection();
     selector_.discard_candidates();
   }

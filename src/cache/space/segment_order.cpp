@@ -9,6 +9,8 @@ namespace {
 
 // Bounds a step while many segments are at an unavailable lender.
 constexpr size_t kMaxSkippedCount = 4096;
+// Fewer skipped segments are visited again by the next search.
+constexpr size_t kMinCursorCount = 256;
 
 Segment* find_first(const auto& segments, SegmentOrder::Predicate is_eligible) {
   size_t skipped_count = 0;
@@ -101,6 +103,18 @@ void SegmentOrder::remove_segment(Segment& segment) {
 
 Segment* SegmentOrder::find_earliest(Group group, Predicate is_eligible) const {
   return find_first(by_deadline_[static_cast<size_t>(group)], is_eligible);
+}
+
+Segment* SegmentOrder::find_earliest(Group group, Predicate is_eligible, Cursor& cursor) const {
+  const auto& segments = by_deadline_[static_cast<size_t>(group)];
+  size_t skipped_count = 0;
+  for (auto entry = cursor ? segments.lower_bound(*cursor) : segments.begin(); entry != segments.end();
+       ++entry, ++skipped_count) {
+    if (!is_eligible(*entry->second)) continue;
+    if (skipped_count >= kMinCursorCount) cursor = entry->first;
+    return entry->second;
+  }
+  return std::exchange(cursor, std::nullopt) ? find_earliest(group, is_eligible, cursor) : nullptr;
 }
 
 Segment* SegmentOrder::find_oldest(Predicate is_eligible) const { return find_first(by_age_, is_eligible); }

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <ranges>
 #include <tuple>
 
@@ -20,6 +21,10 @@ class SegmentOrder {
   // The first three are the segments of each SegmentKind that have only a local copy.
   enum class Group : uint8_t { kClient, kSurvivor, kOverflow, kUploading, kClean, kRemote, kNone };
   using Predicate = absl::FunctionRef<bool(const Segment&)>;
+  // Client segments are the last of their deadline. An epoch has a bounded amount of new items, but all the
+  // others can be read in it, and the cleaner copies those after the new ones have been written.
+  using Key = std::tuple<EvictionEpoch, bool, uint64_t>;
+  using Cursor = std::optional<Key>;
 
   void add_segment(Segment& segment);
   // Adds the segments of a restored log, except those that Log::take_changes will report.
@@ -45,6 +50,9 @@ class SegmentOrder {
   }
   // Each returns the first segment that `is_eligible` accepts, or null.
   Segment* find_earliest(Group group, Predicate is_eligible) const;
+  // Skips any number of segments. After many, the next call continues at its result, and returns to the
+  // earlier segments only if it finds no other.
+  Segment* find_earliest(Group group, Predicate is_eligible, Cursor& cursor) const;
   // Of those that have never been uploaded.
   Segment* find_oldest(Predicate is_eligible) const;
 
@@ -56,9 +64,6 @@ class SegmentOrder {
 
   static Group choose_group(const Segment& segment);
 
-  // Client segments are the last of their deadline. An epoch has a bounded amount of new items, but all the
-  // others can be read in it, and the cleaner copies those after the new ones have been written.
-  using Key = std::tuple<EvictionEpoch, bool, uint64_t>;
   static Key get_key(const Segment& segment) {
     return {segment.deadline.load(), segment.kind == SegmentKind::kClient, segment.sequence.load()};
   }

@@ -169,10 +169,14 @@ Segment* SegmentSelector::find_local_victim(const Stall& stall) const {
 }
 
 Segment* SegmentSelector::find_remote_victim(const SpaceSnapshot& snapshot) const {
-  auto segments = order_.get_segments(Group::kRemote);
-  const auto victim = std::ranges::find_if(
-      segments, [&](const Segment* segment) { return frees_leased_slot(snapshot, *segment); });
-  return victim != segments.end() ? *victim : nullptr;
+  // The search would visit all segments in vain.
+  if ((snapshot.findings.has_flushed_segments && snapshot.findings.is_inspecting) ||
+      snapshot.remote.usable_slot_count + snapshot.remote.releasing_slot_count == 0) {
+    return nullptr;
+  }
+  return order_.find_earliest(
+      Group::kRemote, [&](const Segment& segment) { return frees_leased_slot(snapshot, segment); },
+      remote_garbage_.victim_cursor);
 }
 
 // A segment that fills slowly has recent items too, so it goes to the back until it has not grown for a lap.

@@ -72,7 +72,8 @@ class SegmentSelector {
     std::vector<Segment*> runners_up;  // They replace those that have been cleaned. The best is last.
     size_t cleaning_count = kStale;    // Since the search.
     bool is_current = false;           // The search has followed start_planning.
-    bool has_eviction = false;         // One has started while `is_current`.
+    mutable SegmentOrder::Cursor victim_cursor;  // Past the segments of unavailable or backlogged lenders.
+    bool has_eviction = false;                   // One has started while `is_current`.
   };
 
   struct GarbageQuery {
