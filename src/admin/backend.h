@@ -92,6 +92,7 @@ struct ReloadReport {
   std::string path;
   std::vector<std::string> changes;
   std::vector<RemovedTenant> removed_tenants;
+  std::string warning;
 };
 
 struct MoveCommand {

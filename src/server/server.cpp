@@ -256,6 +256,7 @@ Result<ReloadReport> Server::load_and_apply_config(ReloadMode mode, bool is_forc
     return derive_config(file).and_then([&](Config derived) {
       const auto config = std::make_shared<const Config>(std::move(derived));
       Result<ReloadReport> report = apply_config(config, mode, is_forced);
+      if (report) report->warning = placement_->describe_ignored_tables(file);
       if (report && mode == ReloadMode::kApply) placement_->adopt_config(file, config);
       return report;
     });

@@ -39,8 +39,8 @@ def test_old_address_forwards_after_restarts_with_the_old_configuration(fleet, s
     assert get_endpoints(source, "carts") == {"a": new_endpoint}
     assert stat.S_IMODE(get_placement_path(destination).stat().st_mode) == 0o600
 
-    for server in (source, destination):
-        assert "with 0 changes" in server.run_command("reload").stdout
+    assert "with 0 changes" in destination.run_command("reload").stdout
+    assert 'has moved to "b"' in source.run_command("reload").stderr
     source.restart()
     assert (list_tenants(source), get_value(old_endpoint)) == ([], b"1")
     assert "forwarding: tenant carts from a" in source.run_command("status").stdout
@@ -84,14 +84,14 @@ def test_configuration_files_can_follow_the_move(fleet, servers):
     assert not is_listening(split_address(address))
 
 
-def test_chain_of_moves_and_the_way_back(servers):
+def test_chain_of_moves_and_the_way_back(fleet, servers):
     first, second, third = servers
     first_endpoint = first.get_endpoint("carts")
     connection = TextConnection(first_endpoint)
     assert connection.send_request(format_store(b"cart", b"1")) == b"STORED"
     second_endpoint = move_tenant("carts", first, second)
     assert connection.get_value(b"cart") == b"1"
-    third_endpoint = move_tenant("carts", second, third)
+    third_endpoint = move_tenant("carts", second, third, "--listen", fleet.reserve_address())
     assert [connection.get_value(b"cart"), get_value(first_endpoint), get_value(second_endpoint)] == [b"1"] * 3
 
     assert move_tenant("carts", third, first) == first_endpoint

@@ -1,4 +1,4 @@
-// The readers of the state file and the usage file. Whatever they accept can be restored and saved again.
+// The readers of the state, usage and placement files. Whatever they accept can be restored and saved again.
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
@@ -6,6 +6,7 @@
 #include "admin/usage/usage_history.h"
 #include "base/log.h"
 #include "market/auction/market_policy.h"
+#include "server/placement/placement_records.h"
 #include "server/saved_state.h"
 
 namespace memtide {
@@ -41,6 +42,13 @@ void check_usage(const std::string& text) {
     std::abort();
 }
 
+void check_placements(const std::string& text) {
+  const Result<PlacementRecords> records = parse_placements(text, "a");
+  if (!records) return;
+  std::ignore = records->override_config({.node = {.name = "a"}});
+  if (!parse_placements(format_placements(*records, "a"), "a")) std::abort();
+}
+
 }  // namespace
 }  // namespace memtide
 
@@ -58,5 +66,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       text + R"(}], "time": 0})");
   memtide::check_usage(R"({"version": 1, "node": "a", "tenants": {"t": [[0, 1, 2, 3, )" + text +
                        ", 5, 6, 7]]}}");
+  memtide::check_placements(text);
+  memtide::check_placements(
+      prefix +
+      R"("arrivals": [], "placements": [{"tenant": "t", "shard": "b", "move_count": 1, "node": "a", )"
+      R"("address_revision": 0, "peer_address": "a:1", "signature": "", "secret": "", "departure_id": 0, )"
+      R"("is_configured": false, "settings": {"files": {}, "table": ")" +
+      text + R"("}}]})");
   return 0;
 }

@@ -111,10 +111,12 @@ Result<json> reload_config(AdminBackend& backend, const json& arguments) {
         json removed = json::array();
         for (const auto& [name, item_count] : report.removed_tenants)
           removed.push_back({{"name", name}, {"item_count", item_count}});
-        return json{{"path", report.path},
+        json result{{"path", report.path},
                     {"applied", Mode == ReloadMode::kApply},
                     {"changes", report.changes},
                     {"removed_tenants", removed}};
+        if (!report.warning.empty()) result["warning"] = report.warning;
+        return result;
       });
 }
 

@@ -51,7 +51,7 @@ void Forwarder::start_forwarding(const TenantConfig& config, const ListeningSock
       fcntl(descriptor, F_SETFL, O_NONBLOCK);
       watch_socket(descriptor, make_tag(SocketKind::kListener, descriptor));
     }
-    schedule_pass();
+    run_pass();
   };
   asio::post(loop_.get_context(), asio::use_future(apply)).get();
 }
@@ -193,8 +193,11 @@ void Forwarder::run_relay(uint64_t id, Entry& entry) {
   Relay& relay = entry.relay;
   bool is_runnable = relay.send_replies(scratch_);
   if (relay.has_ended()) return remove_relay(id);
-  if (relay.needs_connect())
-    spawn_task(loop_.get_context().get_executor(), connect_relay(id, relay.start_connect()));
+  if (relay.needs_connect()) {
+    ForwardedClient client = relay.start_connect();
+    partial_request_count_ += client.session.is_within_request() ? 1 : 0;
+    spawn_task(loop_.get_context().get_executor(), connect_relay(id, std::move(client)));
+  }
   const uint64_t barrier_number = entry.close_number != 0 ? entry.close_number : entry.barrier_number;
   if (closing_.empty() || closing_.begin()->first >= barrier_number) {
     is_runnable |= relay.send_requests(scratch_);
@@ -209,12 +212,14 @@ void Forwarder::run_relay(uint64_t id, Entry& entry) {
 
 asio::awaitable<void> Forwarder::connect_relay(uint64_t id, ForwardedClient client) {
   co_await asio::post(loop_.get_context(), asio::use_awaitable);  // The pass must not see the result.
+  const bool is_within_request = client.session.is_within_request();
   UniqueDescriptor upstream = co_await callbacks_.connect_home(std::move(client));
   if (!upstream || !watch_socket(upstream.get(), make_tag(SocketKind::kUpstream, id))) {
     ++failed_count_;
     upstream = UniqueDescriptor();
   }
   entries_.at(id).relay.finish_connect(std::move(upstream));
+  partial_request_count_ -= is_within_request ? 1 : 0;
   runnable_ids_.insert(id);
   schedule_pass();
 }

@@ -48,6 +48,9 @@ class Forwarder {
   void start_forwarding(const TenantConfig& config, const ListeningSockets& sockets,
                         std::vector<SavedRelay> relays);
   ForwardingCounters get_counters() const { return {open_count_, accepted_count_, failed_count_}; }
+  // True until the new home has answered for each connection that came within a request. save_relays omits
+  // those.
+  bool has_partial_requests() const { return partial_request_count_ > 0; }
 
   [[nodiscard]] std::unique_ptr<ThreadPause> pause_thread();
   // Requires that pause.
@@ -90,6 +93,7 @@ class Forwarder {
   uint64_t timed_close_number_ = 0;
   bool is_pass_scheduled_ = false;
   std::vector<char> scratch_;
+  std::atomic<uint64_t> partial_request_count_{0};
   std::atomic<uint64_t> open_count_{0};
   std::atomic<uint64_t> accepted_count_{0};
   std::atomic<uint64_t> failed_count_{0};

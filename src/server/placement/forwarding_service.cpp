@@ -1,7 +1,5 @@
 #include "server/placement/forwarding_service.h"
 
-#include <openssl/crypto.h>
-
 #include <boost/asio/this_coro.hpp>
 
 #include "base/log.h"
@@ -15,11 +13,6 @@ constexpr Duration kMinPollInterval = std::chrono::microseconds(500);
 constexpr int kWaitsPerPollInterval = 8;
 // An upgrade of the new home closes the connections that it has not admitted yet.
 constexpr int kMaxFailedAttempts = 2;
-
-bool is_equal_proof(const std::string& actual, const std::string& expected) {
-  return actual.size() == expected.size() &&
-         CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
-}
 
 // The servers' clocks differ, so the time in a request is relative to its sending.
 void shift_idle_time(ForwardedClient& client, Duration offset) {
@@ -113,6 +106,11 @@ std::map<ShardId, ForwardingCounters> ForwardingService::get_counters() const {
   return counters;
 }
 
+bool ForwardingService::has_partial_requests(const ShardId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return old_addresses_.at(id).forwarder->has_partial_requests();
+}
+
 std::vector<std::unique_ptr<ThreadPause>> ForwardingService::pause_forwarders() {
   std::vector<std::unique_ptr<ThreadPause>> pauses;
   pauses.reserve(old_addresses_.size());
@@ -135,9 +133,7 @@ asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(ShardId id, Fo
   const ShardRoute route = routes_->find_route(id);
   ShardLocation location = route.location;
   const auto follow_location = [&](const ShardLocation& later) {
-    if (later.id != id || !later.is_newer_than(location) ||
-        later.signature != later.compute_signature(route.secret))
-      return false;
+    if (later.id != id || !later.is_newer_than(location) || !later.is_signed_with(route.secret)) return false;
     directory_.merge_location(location = later);
     return true;
   };
@@ -157,7 +153,7 @@ asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(ShardId id, Fo
     co_await exchange.send_message(encode_state(request));
     const std::optional<Response> response = co_await exchange.receive_message<Response>();
     if (response && exchange.is_open() &&
-        is_equal_proof(response->proof, exchange.compute_proof(route.secret, /*is_sender=*/false)))
+        is_equal_mac(response->proof, exchange.compute_proof(route.secret, /*is_sender=*/false)))
       co_return UniqueDescriptor(exchange.release_descriptor());
     if (client.session.is_within_request()) break;  // It may have continued, and its state is of that cache.
     if (!response || !follow_location(response->location)) ++failure_count;
@@ -180,7 +176,7 @@ asio::awaitable<void> ForwardingService::admit_connection(std::shared_ptr<Routes
   ShardRoute route = routes->find_route(request->id);
   const bool has_secret =
       !route.secret.empty() &&
-      is_equal_proof(request->proof, exchange.compute_proof(route.secret, /*is_sender=*/false));
+      is_equal_mac(request->proof, exchange.compute_proof(route.secret, /*is_sender=*/false));
   while (has_secret && route.is_arriving && route.location.move_count <= request->move_count &&
          exchange.is_open()) {
     co_await wait_for_timer(timer, kMinPollInterval + ((Clock::now() - start_time) / kWaitsPerPollInterval));

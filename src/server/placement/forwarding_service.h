@@ -49,6 +49,8 @@ class ForwardingService {
   // Empty unless the shard's forwarder accepts connections.
   ListeningSockets get_sockets(const ShardId& id) const;
   std::map<ShardId, ForwardingCounters> get_counters() const;
+  // See Forwarder. Requires prepare_forwarder.
+  bool has_partial_requests(const ShardId& id) const;
 
   // Holds the forwarders until the result is destroyed.
   [[nodiscard]] std::vector<std::unique_ptr<ThreadPause>> pause_forwarders();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/log.h"
 #include "base/random.h"
 #include "base/system/file.h"
@@ -17,7 +19,10 @@ using Context = ControlLoop::Context;
 // A changed directory is exchanged once a second for this long, and afterwards at this interval.
 constexpr Duration kExchangeInterval = std::chrono::seconds(10);
 // For the connections that were within a value at the commit.
-constexpr Duration kPartialValueTimeout = std::chrono::seconds(5);
+constexpr Duration kPartialValueTimeout = std::chrono::seconds(30);
+// A tenant that waits for a silent lender stops later.
+constexpr Duration kStopTimeout = std::chrono::seconds(10);
+constexpr Duration kStopPollInterval = std::chrono::milliseconds(2);
 
 // The seeds, and the homes of the shards that this server has had.
 std::vector<std::string> list_informed_peers(const NodeConfig& node, const PlacementRecords& records) {
@@ -100,6 +105,8 @@ PlacementManager::PlacementManager(ControlLoop& control, std::shared_ptr<const C
         adopt_listeners(saved.listeners), saved.relays);
   }
   update_forwarders();
+  if (const std::string ignored = describe_ignored_tables(file_); !ignored.empty())
+    log_event(LogLevel::kInfo, "tenant_elsewhere", "message={:?}", ignored);
 }
 
 std::shared_ptr<const Config> PlacementManager::get_config() const {
@@ -161,7 +168,8 @@ Result<Move> PlacementManager::start_departure(const std::string& tenant, const 
   if (is_moving(tenant)) return make_error("tenant {:?} is moving already", tenant);
   adopt_locations();
   const Result<Config> config = records_.override_config(file_);
-  const TenantConfig* running = config ? config->find_tenant(tenant) : nullptr;
+  if (!config) return tl::unexpected(config.error());
+  const TenantConfig* running = config->find_tenant(tenant);
   if (running == nullptr || config_->find_tenant(tenant) == nullptr)
     return make_error("the server has no tenant {:?}", tenant);
   if (running->warm_from)
@@ -193,8 +201,10 @@ Result<Move> PlacementManager::start_departure(const std::string& tenant, const 
   placement.location.signature = placement.location.compute_signature(placement.secret);
   // Its clients' bytes would be the tenant's only plaintext on the network.
   if (moved.tls && !stays_on_machine) placement.old_address->unix_socket.clear();
-  move.settings = encode_state(
-      TenantOffer{placement.location, placement.secret, node.zone, format_tenant(moved), listen.has_value()});
+  TenantOffer offer{placement.location, placement.secret, node.zone, format_tenant(moved),
+                    listen.has_value()};
+  offer.authorization = offer.compute_authorization(node.operator_key);
+  move.settings = encode_state(offer);
   return forwarding_.prepare_forwarder(id).map([&] {
     departures_[tenant] = {.destination = destination.name, .placement = placement};
     publish_state();
@@ -269,6 +279,18 @@ void PlacementManager::adopt_config(Config file, std::shared_ptr<const Config> c
   publish_state();
   update_forwarders();
   log_failure(save_records(), "save the placement file");
+}
+
+std::string PlacementManager::describe_ignored_tables(const Config& file) const {
+  std::vector<std::string> descriptions;
+  for (const auto& [id, placement] : records_.placements) {
+    if (placement.location.node != file.node.name && find_shard(file, id) != nullptr)
+      descriptions.push_back(
+          fmt::format("tenant {:?} has moved to {:?}", id.tenant, placement.location.node));
+  }
+  if (descriptions.empty()) return "";
+  return fmt::format("{}. Such a table is ignored: remove it, or give a new tenant another `shard`",
+                     fmt::join(descriptions, ", and "));
 }
 
 Result<> PlacementManager::check_idle() const {
@@ -346,6 +368,13 @@ void PlacementManager::remove_tenant(const Move& move) {
   lock.lock();
   moving_tenants_.erase(move.tenant);
   log_failure(apply_config(/*must_fit=*/false), "remove the moved tenant");
+  const ShardId id = departures_.at(move.tenant).placement.location.id;
+  lock.unlock();
+  // So that an upgrade can follow the move at once.
+  const auto is_stopping = [](const Context& context) { return context.tracker.has_stopping_tenant(); };
+  for (const TimePoint deadline = Clock::now() + kStopTimeout;
+       (control_.run_task(is_stopping) || forwarding_.has_partial_requests(id)) && Clock::now() < deadline;)
+    std::this_thread::sleep_for(kStopPollInterval);
 }
 
 Result<std::string> PlacementManager::admit_tenant(const Move& move, uint32_t page_count) {
@@ -484,7 +513,7 @@ Result<> PlacementManager::save_records() {
   if (saved) {
     saved_text_ = text;
   } else if (std::filesystem::is_regular_file(path_, ignored) &&
-             read_file(path_, text.size()).value_or("") == text) {
+             read_file(path_, saved_text_.size()).value_or("") != saved_text_) {
     saved_text_.clear();
   }
   needs_save_ = !saved;

@@ -47,12 +47,14 @@ class PlacementManager final : public PlacementHost {
   // Of `tenant`, or of all if that is empty. Returns the addresses that no longer forward.
   Result<std::vector<std::string>> stop_forwarding(const std::string& tenant);
 
-  // The next five require this lock.
+  // The next six require this lock.
   [[nodiscard]] std::unique_lock<std::mutex> lock_config() { return std::unique_lock(mutex_); }
   // Returns the configuration that `file` would put in force. Fails if it changes a tenant that is moving.
   Result<Config> derive_config(const Config& file) const;
   // Call it once the server runs with `config`, the result of derive_config(file).
   void adopt_config(Config file, std::shared_ptr<const Config> config);
+  // Empty unless `file` has tenants that are elsewhere.
+  std::string describe_ignored_tables(const Config& file) const;
   // Fails during a move.
   Result<> check_idle() const;
   // Envelope::placements.

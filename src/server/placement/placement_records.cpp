@@ -1,6 +1,7 @@
 #include "server/placement/placement_records.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
 
 #include <nlohmann/json.hpp>
 
@@ -120,6 +121,15 @@ std::string ShardLocation::compute_signature(const std::string& secret) const {
   return {mac.begin(), mac.end()};
 }
 
+bool ShardLocation::is_signed_with(const std::string& secret) const {
+  return is_equal_mac(signature, compute_signature(secret));
+}
+
+bool is_equal_mac(std::string_view actual, std::string_view expected) {
+  return actual.size() == expected.size() &&
+         CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
+}
+
 const TenantConfig* find_shard(const Config& config, const ShardId& id) {
   const TenantConfig* tenant = config.find_tenant(id.tenant);
   return tenant != nullptr && config.get_shard(*tenant) == id.shard ? tenant : nullptr;
@@ -211,8 +221,7 @@ bool PlacementRecords::adopt_location(const ShardLocation& location, const Confi
   if (known == nullptr && tenant == nullptr) return false;
   ShardPlacement placement = known != nullptr ? *known : ShardPlacement{.is_configured = true};
   if (!location.is_newer_than(placement.location)) return false;
-  if (!placement.secret.empty() && location.signature != location.compute_signature(placement.secret))
-    return false;
+  if (!placement.secret.empty() && !location.is_signed_with(placement.secret)) return false;
   placement.location = location;
   if (location.node == config.node.name) {
     placement.old_address.reset();

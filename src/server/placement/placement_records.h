@@ -35,6 +35,7 @@ struct ShardLocation {
   }
   // Of the other members, under the shard's `secret`.
   std::string compute_signature(const std::string& secret) const;
+  bool is_signed_with(const std::string& secret) const;
 
   ShardId id;
   uint64_t move_count = 0;
@@ -87,6 +88,8 @@ struct PlacementRecords {
   std::map<std::string, Arrival> arrivals;  // By tenant name.
 };
 
+// In constant time.
+bool is_equal_mac(std::string_view actual, std::string_view expected);
 // Null unless `config` has the shard.
 const TenantConfig* find_shard(const Config& config, const ShardId& id);
 // Returns ShardPlacement::old_address.

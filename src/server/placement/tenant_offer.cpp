@@ -4,6 +4,7 @@
 
 #include "base/system/listening_socket.h"
 #include "base/units.h"
+#include "transport/peer/cluster_keys.h"
 
 namespace memtide {
 namespace {
@@ -22,14 +23,20 @@ Result<uint16_t> try_listen(const HostPort& address) {
   });
 }
 
-// Keeps the port if that is free, and otherwise takes the next free one.
-Result<> choose_port(TenantConfig& tenant, const Config& config, const PlacementRecords& records) {
+// Keeps the port if that is free, and otherwise takes the next free one. The ports of `file` are never free,
+// since clients of a tenant that has left may still use them.
+Result<> choose_port(TenantConfig& tenant, const Config& file, const Config& config,
+                     const PlacementRecords& records) {
   const uint32_t first_port = tenant.listen.port;
   std::string error;
   for (uint32_t port = first_port; port < first_port + kMaxPortAttempts; ++port) {
     tenant.listen.port = port == first_port || port < kFirstEphemeralPort ? port : 0;
     const Result<> is_free = try_listen(tenant.listen).and_then([&](uint16_t bound_port) {
       tenant.listen.port = bound_port;
+      if (std::ranges::any_of(file.tenants, [&](const TenantConfig& other) {
+            return do_addresses_overlap(other.listen, tenant.listen);
+          }))
+        return Result<>(make_error("the configuration file has port {}", bound_port));
       return records.check_addresses(config, tenant);
     });
     if (is_free) return {};
@@ -54,8 +61,18 @@ Result<TenantConfig> select_configured_tenant(const TenantConfig& configured, co
 
 }  // namespace
 
+std::string TenantOffer::compute_authorization(const std::string& operator_key) const {
+  if (operator_key.empty()) return "";
+  const Mac mac =
+      compute_mac(operator_key, {"memtide tenant offer", location.compute_signature(secret), settings.table});
+  return {mac.begin(), mac.end()};
+}
+
 Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, const Config& file,
                                   const Config& config, const PlacementRecords& records) {
+  if (const std::string& key = config.node.operator_key;
+      !key.empty() && !is_equal_mac(offer.authorization, offer.compute_authorization(key)))
+    return make_error("the two servers' operator_key_file differs");
   const ShardId& id = offer.location.id;
   const ShardPlacement* known = records.find_placement(id);
   Result<TenantConfig> tenant = parse_tenant(offer.settings, config.node.page_bytes);
@@ -71,8 +88,10 @@ Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, co
     return make_error("it has a shard of tenant {:?} already", id.tenant);
   if (known != nullptr && (!offer.location.is_newer_than(known->location) ||
                            (!known->secret.empty() && known->secret != offer.secret)))
-    return make_error("its placement file has a conflicting record, which puts that shard on {:?}",
-                      known->location.node);
+    return make_error(
+        "its placement file has a conflicting record, which puts that shard on {:?}; restart it without that "
+        "file",
+        known->location.node);
   if (const TenantConfig* configured = find_shard(file, id)) {
     tenant = select_configured_tenant(*configured, *tenant, offer.has_fixed_address);
   } else if (!offer.has_fixed_address && known != nullptr && known->old_address) {
@@ -82,7 +101,7 @@ Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, co
     const NodeConfig& node = config.node;
     if (!is_wildcard(host) && !is_same_machine(move.source_address, move.destination_address))
       host = is_wildcard(node.peer_listen.host) ? node.peer_advertise.host : node.peer_listen.host;
-    return choose_port(*tenant, config, records).map([&] { return *tenant; });
+    return choose_port(*tenant, file, config, records).map([&] { return *tenant; });
   }
   return tenant.and_then([&](const TenantConfig& placed) {
     return records.check_addresses(config, placed).map([&] { return placed; });

@@ -9,13 +9,17 @@ namespace memtide {
 
 // The contents of Move::settings.
 struct TenantOffer {
-  void visit_state(auto& visit) { visit(location, secret, zone, settings, has_fixed_address); }
+  void visit_state(auto& visit) { visit(location, secret, zone, settings, has_fixed_address, authorization); }
+
+  // Shows that the sender has `operator_key`. A server with one receives tenants only from such servers.
+  std::string compute_authorization(const std::string& operator_key) const;
 
   ShardLocation location;  // After the commit.
   std::string secret;
   std::string zone;
   TenantTexts settings;
   bool has_fixed_address = false;  // The operator has chosen the `listen` in `settings`.
+  std::string authorization;
 };
 
 // Returns the tenant as the destination will run it, with a `listen` that is free now. `file` is its
