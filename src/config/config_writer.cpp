@@ -1,6 +1,5 @@
 // Writes a Config as TOML, and the differences between two.
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <toml++/toml.h>
 
 #include <map>
@@ -194,7 +193,7 @@ TenantTexts format_tenant(TenantConfig tenant) {
   std::ostringstream text;
   text << "[[tenant]]\n"
        << toml::toml_formatter(to_table(tenant), toml::format_flags::allow_unicode_strings) << '\n';
-  texts.table = absl::StrReplaceAll(text.str(), {{"${", "$${"}});
+  texts.table = text.str();
   return texts;
 }
 

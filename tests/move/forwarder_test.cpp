@@ -78,7 +78,7 @@ class ForwarderTest : public testing::Test {
   uint8_t connection_count_ = 0;
   std::atomic<int> descriptor_count_{0};
   std::optional<Forwarder> forwarder_{
-      std::in_place,
+      std::in_place, 1,
       Forwarder::Callbacks{[this](ForwardedClient client) { return connect_home(std::move(client)); },
                            [this](int count) { return (descriptor_count_ += count) >= 0; }}};
 };
@@ -94,7 +94,7 @@ TEST_F(ForwarderTest, SavedBytesPrecedeTheSocketsBytesAndBothClosesPass) {
   EXPECT_TRUE(wait_until([&] { return forwarder_->get_counters().open_connections == 0; }));
 }
 
-TEST_F(ForwarderTest, ARetryWaitsUntilTheAbandonedConnectionHasReachedTheNewHome) {
+TEST_F(ForwarderTest, ARetryWaitsUntilTheAbandonedConnectionIsClosedByTheNewHome) {
   Connection& retrying = add_connection("get");
   ASSERT_EQ(receive_text(retrying.home, 3), "get");
   Connection& abandoning = add_connection();
@@ -106,18 +106,34 @@ TEST_F(ForwarderTest, ARetryWaitsUntilTheAbandonedConnectionHasReachedTheNewHome
   EXPECT_FALSE(is_readable(retrying.home, 100));
 
   abandoning.is_admitted = true;
-  EXPECT_EQ(receive_text(retrying.home, 3), "new");
-  EXPECT_TRUE(is_readable(abandoning.home, 0));
   EXPECT_EQ(receive_text(abandoning.home, 100), "old");
+  send_text(abandoning.home, "reply to an earlier request");
+  EXPECT_FALSE(is_readable(retrying.home, 1200));
+  abandoning.home = UniqueDescriptor();
+  EXPECT_EQ(receive_text(retrying.home, 3), "new");
 }
 
-TEST_F(ForwarderTest, AClosedConnectionThatTheNewHomeDoesNotReadDelaysOthersOnlyForATime) {
-  Connection& stalled = add_connection(std::string(4 * kMiB, 'x'));
+TEST_F(ForwarderTest, AHalfClosedClientThatDoesNotReadDelaysNobody) {
+  Connection& stalled = add_connection("get", std::string(4 * kMiB, 'x'));
   shutdown(stalled.client.get(), SHUT_WR);
   Connection& other = add_connection();
   send_text(other.client, "get");
   EXPECT_EQ(receive_text(other.home, 3), "get");
-  EXPECT_EQ(receive_text(stalled.home, 5 * kMiB).size(), 4 * kMiB);
+}
+
+TEST_F(ForwarderTest, AReclaimedRelayKeepsItsClientAndTheRepliesInFlight) {
+  Connection& connection = add_connection("get");
+  ASSERT_EQ(receive_text(connection.home, 3), "get");
+  const std::jthread home([&] {
+    EXPECT_EQ(receive_text(connection.home, 1), "");
+    send_text(connection.client, "later");
+    send_text(connection.home, "END");
+    connection.home = UniqueDescriptor();
+  });
+  const std::vector<SavedRelay> relays = forwarder_->reclaim_relays(std::chrono::minutes(1));
+  ASSERT_EQ(relays.size(), 1);
+  EXPECT_EQ(relays.front().client.output, "END");
+  EXPECT_EQ(receive_text(UniqueDescriptor(relays.front().client.descriptor), 5), "later");
 }
 
 TEST_F(ForwarderTest, AClientThatDoesNotReadHoldsNoMemory) {

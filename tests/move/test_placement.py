@@ -94,12 +94,14 @@ def test_chain_of_moves_and_the_way_back(fleet, servers):
     third_endpoint = move_tenant("carts", second, third, "--listen", fleet.reserve_address())
     assert [connection.get_value(b"cart"), get_value(first_endpoint), get_value(second_endpoint)] == [b"1"] * 3
 
+    request = format_store(b"cart", b"2")
+    connection.send_bytes(request[:5])
     assert move_tenant("carts", third, first) == first_endpoint
-    assert connection.send_request(format_store(b"cart", b"2")) == b"STORED"
+    assert connection.send_request(request[5:]) == b"STORED"
     assert [get_value(endpoint) for endpoint in (first_endpoint, second_endpoint, third_endpoint)] == [b"2"] * 3
     third.run_command("stop-forwarding")
     assert not is_listening(third_endpoint)
-    assert get_value(second_endpoint) == b"2"
+    assert get_value(second_endpoint) == connection.get_value(b"cart") == b"2"
     first.restart()
     assert [list_tenants(server) for server in servers] == [["carts"], [], []]
 

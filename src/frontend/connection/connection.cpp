@@ -321,12 +321,14 @@ SavedConnection Connection::save_state() const {
           .arrival_time = get_status().arrival_time.value_or(Clock::now()),
           .activity_time = last_activity_time_,
           .is_closing = state_ == Session::State::kClosed,
-          .has_unsent_limit = has_unsent_limit_};
+          .has_unsent_limit = has_unsent_limit_,
+          .hops = hops_};
 }
 
 bool Connection::restore_state(const SavedConnection& saved) {
   if (!session_.restore_state(saved.session)) return false;
   last_activity_time_ = saved.activity_time;
+  hops_ = saved.hops;
   has_unsent_limit_ = saved.has_unsent_limit;
   has_short_write_ = !saved.output.empty();
   if (has_short_write_) output_.append(saved.output);

@@ -205,6 +205,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   TimePoint last_activity_time_ = Clock::now();
   ByteBuffer input_;
   ByteBuffer output_;
+  std::vector<uint64_t> hops_;  // See SavedConnection.
 };
 
 }  // namespace memtide

@@ -143,8 +143,11 @@ void Endpoint::add_forwarded_connection(int descriptor, ForwardedClient client, 
                                            greeting = std::move(greeting)] {
     const auto add_plain_stream = [&](uint32_t worker_index, std::unique_ptr<Stream> stream) {
       const TimePoint now = Clock::now();
-      SavedConnection saved{
-          .session = client.session, .input = client.input, .arrival_time = now, .activity_time = now};
+      SavedConnection saved{.session = client.session,
+                            .input = client.input,
+                            .arrival_time = now,
+                            .activity_time = now,
+                            .hops = client.hops};
       resources_.workers[worker_index]->post_task(
           [group = groups_[worker_index].get(), stream = std::move(stream),
            saved = std::move(saved)]() mutable { group->restore_connection(std::move(stream), saved); });

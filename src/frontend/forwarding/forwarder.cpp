@@ -1,11 +1,13 @@
 #include "frontend/forwarding/forwarder.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 
 #include <array>
 #include <boost/asio/use_future.hpp>
 
+#include "base/random.h"
 #include "frontend/stream/client_socket.h"
 
 namespace memtide {
@@ -13,8 +15,11 @@ namespace {
 
 constexpr size_t kScratchBytes = 128 * kKiB;
 constexpr int kDescriptorsPerRelay = 2;
-// As for a connection of the front end that waits for its client.
-constexpr Duration kMaxCloseWait = std::chrono::seconds(1);
+// A close ends its wait after replies in two such intervals: those of the first can precede an outage.
+constexpr Duration kReplyInterval = std::chrono::milliseconds(500);
+// TCP's backoff after an outage would otherwise let one closed connection hold up the others for minutes.
+constexpr int kCloseTimeoutMilliseconds = 10'000;
+constexpr Duration kReclaimPollInterval = std::chrono::microseconds(200);
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 // The size of a listening socket's queue. A flood of connections must not starve the open ones.
 constexpr size_t kMaxAcceptsPerPass = 4096;
@@ -27,9 +32,11 @@ uint64_t make_tag(SocketKind kind, uint64_t id) { return (id << kKindBits) | sta
 
 }  // namespace
 
-Forwarder::Forwarder(Callbacks callbacks)
-    : callbacks_(std::move(callbacks)),
+Forwarder::Forwarder(uint32_t node_hash, Callbacks callbacks)
+    : node_hash_(node_hash),
+      callbacks_(std::move(callbacks)),
       epoll_(loop_.get_context(), epoll_create1(EPOLL_CLOEXEC)),
+      next_hop_(generate_secret()),
       scratch_(kScratchBytes) {
   asio::post(loop_.get_context(), [this] { wait_for_events(); });
 }
@@ -56,6 +63,19 @@ void Forwarder::start_forwarding(const TenantConfig& config, const ListeningSock
   asio::post(loop_.get_context(), asio::use_future(apply)).get();
 }
 
+std::vector<SavedRelay> Forwarder::reclaim_relays(Duration timeout) {
+  {
+    const std::unique_ptr<ThreadPause> pause = pause_thread();
+    reclaimed_.emplace();
+    for (const auto& [id, entry] : entries_) runnable_ids_.insert(id);
+  }
+  start_forwarding({}, {}, {});
+  for (const TimePoint deadline = Clock::now() + timeout; open_count_ > 0 && Clock::now() < deadline;)
+    std::this_thread::sleep_for(kReclaimPollInterval);
+  loop_.stop();
+  return std::move(*reclaimed_);
+}
+
 std::unique_ptr<ThreadPause> Forwarder::pause_thread() {
   auto pause = std::make_unique<ThreadPause>();
   asio::post(loop_.get_context(), pause->make_task());
@@ -72,6 +92,7 @@ std::vector<SavedRelay> Forwarder::save_relays() const {
 }
 
 void Forwarder::add_relay(SavedRelay saved) {
+  if (saved.hop == 0) saved.hop = (uint64_t{node_hash_} << kHopShift) | next_hop_++;
   Relay relay(std::move(saved));
   if (!callbacks_.reserve_descriptors(kDescriptorsPerRelay)) {
     ++failed_count_;
@@ -153,7 +174,8 @@ void Forwarder::collect_events() {
     const auto entry = entries_.find(id);
     if (entry == entries_.end() || entry->second.close_number != 0) continue;
     entry->second.close_number = next_close_number_++;
-    closing_[entry->second.close_number] = id;
+    // The first relay of a chain orders its connection.
+    if (!entry->second.relay.follows_other_relay()) closing_[entry->second.close_number] = id;
   }
 }
 
@@ -191,6 +213,7 @@ void Forwarder::run_pass() {
 
 void Forwarder::run_relay(uint64_t id, Entry& entry) {
   Relay& relay = entry.relay;
+  if (reclaimed_) return reclaim_relay(id, relay);
   bool is_runnable = relay.send_replies(scratch_);
   if (relay.has_ended()) return remove_relay(id);
   if (relay.needs_connect()) {
@@ -199,15 +222,29 @@ void Forwarder::run_relay(uint64_t id, Entry& entry) {
     spawn_task(loop_.get_context().get_executor(), connect_relay(id, std::move(client)));
   }
   const uint64_t barrier_number = entry.close_number != 0 ? entry.close_number : entry.barrier_number;
-  if (closing_.empty() || closing_.begin()->first >= barrier_number) {
+  if (closing_.empty() || closing_.begin()->first >= barrier_number || !relay.has_selected_bytes() ||
+      relay.follows_other_relay()) {
     is_runnable |= relay.send_requests(scratch_);
-    if (relay.is_connected() && !relay.has_sent_all_requests() && closing_.contains(entry.close_number))
-      start_close_timer(entry.close_number);
-  } else if (relay.has_selected_requests()) {
+  } else {
     waiting_ids_.insert(id);
   }
-  if (relay.has_sent_all_requests() || relay.has_blocked_replies()) finish_close(entry);
+  if (relay.has_blocked_replies()) finish_close(entry);
+  if (relay.is_connected() && !closing_.empty() && closing_.begin()->second == id &&
+      std::exchange(timed_close_number_, entry.close_number) != entry.close_number) {
+    setsockopt(relay.get_upstream_descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kCloseTimeoutMilliseconds,
+               sizeof(kCloseTimeoutMilliseconds));
+    relay.take_reply_flag();
+    start_close_timer(entry.close_number, 0);
+  }
   if (is_runnable) runnable_ids_.insert(id);
+}
+
+void Forwarder::reclaim_relay(uint64_t id, Relay& relay) {
+  if (!relay.drain_upstream(scratch_)) return;
+  SavedRelay saved = relay.save_state().value_or(SavedRelay());
+  saved.client.descriptor = fcntl(relay.get_client_descriptor(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  if (saved.client.descriptor >= 0) reclaimed_->push_back(std::move(saved));
+  remove_relay(id);
 }
 
 asio::awaitable<void> Forwarder::connect_relay(uint64_t id, ForwardedClient client) {
@@ -225,18 +262,22 @@ asio::awaitable<void> Forwarder::connect_relay(uint64_t id, ForwardedClient clie
 }
 
 void Forwarder::finish_close(const Entry& entry) {
-  if (closing_.erase(entry.close_number) > 0) runnable_ids_.merge(std::exchange(waiting_ids_, {}));
+  if (closing_.erase(entry.close_number) == 0) return;
+  runnable_ids_.merge(std::exchange(waiting_ids_, {}));
+  if (!closing_.empty()) runnable_ids_.insert(closing_.begin()->second);
 }
 
-void Forwarder::start_close_timer(uint64_t close_number) {
-  if (std::exchange(timed_close_number_, close_number) == close_number) return;
-  close_timer_.expires_after(kMaxCloseWait);
-  close_timer_.async_wait([this, close_number](const ErrorCode& error) {
-    if (error) return;
-    // After a pause of this process, the socket may have become writable long ago.
-    run_pass();
-    if (const auto close = closing_.find(close_number); close != closing_.end())
-      finish_close(entries_.at(close->second));
+void Forwarder::start_close_timer(uint64_t close_number, int reply_count) {
+  close_timer_.expires_after(kReplyInterval);
+  close_timer_.async_wait([this, close_number, reply_count](const ErrorCode& error) {
+    const auto close = closing_.find(close_number);
+    if (error || close == closing_.end()) return;
+    Entry& entry = entries_.at(close->second);
+    if (!entry.relay.take_reply_flag()) return start_close_timer(close_number, 0);
+    if (reply_count == 0) return start_close_timer(close_number, 1);
+    entry.relay.abort_if_unread();
+    runnable_ids_.insert(close->second);
+    finish_close(entry);
     schedule_pass();
   });
 }

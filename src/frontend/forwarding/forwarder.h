@@ -1,9 +1,9 @@
 // The old address of a tenant that has moved. It passes each client connection to the new home through a
 // Relay, on a thread of its own.
 //
-// The new home runs an abandoned write before its retry if the close arrives first. So requests wait here
-// until each connection that closed before they arrived has passed on its own requests and its close. That
-// wait ends early for a client that still reads its replies, and after 1 s of an unwritable new home.
+// A client that abandons a write closes its connection, and retries on another. The network may reorder the
+// two, so requests wait here until the new home has executed and closed each connection that closed before
+// they arrived. They do not wait for a client that has only half-closed, and is slow to read its replies.
 //
 // Thread-safe, but no method may be called on the forwarder's thread.
 #pragma once
@@ -26,6 +26,9 @@
 
 namespace memtide {
 
+// The position of the server's hash in SavedRelay::hop.
+inline constexpr int kHopShift = 32;
+
 class Forwarder {
  public:
   // These run on the forwarder's thread.
@@ -36,8 +39,8 @@ class Forwarder {
     std::function<bool(int count)> reserve_descriptors;
   };
 
-  // Throws if the system refuses a thread or a descriptor.
-  explicit Forwarder(Callbacks callbacks);
+  // `node_hash` is that of SavedRelay::hop. Throws if the system refuses a thread or a descriptor.
+  Forwarder(uint32_t node_hash, Callbacks callbacks);
   // Closes all connections.
   ~Forwarder();
   Forwarder(const Forwarder&) = delete;
@@ -51,6 +54,10 @@ class Forwarder {
   // True until the new home has answered for each connection that came within a request. save_relays omits
   // those.
   bool has_partial_requests() const { return partial_request_count_ > 0; }
+
+  // For a tenant that has returned: stops accepting, and returns the relays that finish Relay::drain_upstream
+  // within `timeout`. The caller owns their clients' descriptors, and can then only destroy the forwarder.
+  std::vector<SavedRelay> reclaim_relays(Duration timeout);
 
   [[nodiscard]] std::unique_ptr<ThreadPause> pause_thread();
   // Requires that pause.
@@ -73,10 +80,13 @@ class Forwarder {
   void wait_for_events();
   void run_pass();
   void run_relay(uint64_t id, Entry& entry);
+  void reclaim_relay(uint64_t id, Relay& relay);
   asio::awaitable<void> connect_relay(uint64_t id, ForwardedClient client);
   void finish_close(const Entry& entry);
-  void start_close_timer(uint64_t close_number);
+  // `reply_count` is that of the consecutive intervals in which replies have arrived.
+  void start_close_timer(uint64_t close_number, int reply_count);
 
+  const uint32_t node_hash_;
   const Callbacks callbacks_;
   EventLoop loop_{"forwarder"};
   asio::posix::stream_descriptor epoll_;  // Of the sockets and the relays, edge-triggered.
@@ -86,12 +96,14 @@ class Forwarder {
   ListeningSockets sockets_;
   std::map<uint64_t, Entry> entries_;  // By an id that follows the order of the accepts.
   uint64_t next_id_ = 0;
+  uint32_t next_hop_;
   std::set<uint64_t> runnable_ids_;
   std::set<uint64_t> waiting_ids_;        // For closing_.
-  std::map<uint64_t, uint64_t> closing_;  // By close_number, the ids of those with unsent requests.
+  std::map<uint64_t, uint64_t> closing_;  // By close_number, the ids of those that the home has not closed.
   uint64_t next_close_number_ = 1;
   uint64_t timed_close_number_ = 0;
   bool is_pass_scheduled_ = false;
+  std::optional<std::vector<SavedRelay>> reclaimed_;  // From reclaim_relays on.
   std::vector<char> scratch_;
   std::atomic<uint64_t> partial_request_count_{0};
   std::atomic<uint64_t> open_count_{0};

@@ -53,15 +53,19 @@ bool send_saved_bytes(int descriptor, std::string& bytes) {
 Relay::Relay(SavedRelay saved)
     : saved_(std::move(saved)), client_(saved_.client.descriptor), upstream_(saved_.upstream_descriptor) {}
 
+// The close of another relay may mean that the tenant has returned there, and needs the session.
 bool Relay::needs_connect() const {
   return !is_connected() && !is_connecting_ && !saved_.client.is_closing &&
-         (selected_bytes_ > 0 || !saved_.client.input.empty() || saved_.client.session.is_within_request());
+         (has_selected_bytes() || saved_.client.session.is_within_request() ||
+          (selects_end_ && follows_other_relay()));
 }
 
 // A session within a request refers to its input. Other input follows as ordinary requests, in their order.
 ForwardedClient Relay::start_connect() {
   is_connecting_ = true;
-  ForwardedClient client{.address = saved_.client.address, .session = saved_.client.session};
+  ForwardedClient client{
+      .address = saved_.client.address, .session = saved_.client.session, .hops = saved_.client.hops};
+  client.hops.push_back(saved_.hop);
   // The new home invalidates a delayed write of a closed connection if the key has changed since this time.
   if (!client.session.idle_time && saved_.client.input.empty() && !client.session.is_within_request())
     client.session.idle_time = Clock::now() - get_time_since_receive(client_.get());
@@ -111,26 +115,31 @@ bool Relay::send_requests(std::span<char> scratch) {
 }
 
 bool Relay::send_replies(std::span<char> scratch) {
-  if (!send_saved_bytes(client_.get(), saved_.client.output)) abort_upstream();
+  has_client_failed_ |= !send_saved_bytes(client_.get(), saved_.client.output);
   has_blocked_replies_ = !saved_.client.output.empty();
   if (has_blocked_replies_ || !is_connected()) return false;
   const std::optional<std::string_view> bytes = peek_bytes(upstream_.get(), scratch);
-  if (bytes && bytes->empty()) return false;
-  const std::optional<size_t> sent_bytes = bytes ? send_bytes(client_.get(), *bytes) : std::nullopt;
-  if (!sent_bytes) {
-    abort_upstream();
-    return false;
-  }
-  discard_bytes(upstream_.get(), scratch, *sent_bytes);
-  has_blocked_replies_ = *sent_bytes < bytes->size();
+  saved_.client.is_closing |= !bytes;
+  if (!bytes || bytes->empty()) return false;
+  has_new_replies_ = true;
+  const std::optional<size_t> sent_bytes =
+      has_client_failed_ ? std::nullopt : send_bytes(client_.get(), *bytes);
+  has_client_failed_ = !sent_bytes;
+  discard_bytes(upstream_.get(), scratch, sent_bytes.value_or(bytes->size()));
+  has_blocked_replies_ = sent_bytes && *sent_bytes < bytes->size();
   return !has_blocked_replies_;
 }
 
-// A reset discards the unsent requests, which could otherwise arrive after their retries.
-void Relay::abort_upstream() {
-  const linger option{.l_onoff = 1, .l_linger = 0};
-  if (upstream_) setsockopt(upstream_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
-  saved_.client.is_closing = true;
+// No home executes the connection's requests meanwhile, so the replies are those that the sockets hold.
+bool Relay::drain_upstream(std::span<char> scratch) {
+  if (!is_connected()) return !is_connecting_;
+  if (!std::exchange(has_sent_end_, true)) shutdown(upstream_.get(), SHUT_WR);
+  while (const std::optional<std::string_view> bytes = peek_bytes(upstream_.get(), scratch)) {
+    if (bytes->empty()) return false;
+    saved_.client.output += *bytes;
+    discard_bytes(upstream_.get(), scratch, bytes->size());
+  }
+  return true;
 }
 
 bool Relay::has_ended() const {

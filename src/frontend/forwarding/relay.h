@@ -35,25 +35,31 @@ class Relay {
   // Selects the requests that have arrived for send_requests, unless some are selected. Returns true if it
   // has selected any bytes, or the end of the stream.
   bool select_requests(bool has_client_closed);
-  bool has_selected_requests() const {
-    return selected_bytes_ > 0 || !saved_.client.input.empty() || selects_end_;
-  }
+  bool has_selected_requests() const { return has_selected_bytes() || selects_end_; }
   // These two use `scratch`. They return true if a further call can make progress without an event.
   bool send_requests(std::span<char> scratch);
   bool send_replies(std::span<char> scratch);
 
-  // True once the new home's socket has taken the last request and the close, or no longer takes any.
-  bool has_sent_all_requests() const { return has_sent_end_; }
+  // False if only the end of the stream is selected.
+  bool has_selected_bytes() const { return selected_bytes_ > 0 || !saved_.client.input.empty(); }
   bool has_blocked_replies() const { return has_blocked_replies_; }
+  // Returns true if replies have arrived since the last call.
+  bool take_reply_flag() { return std::exchange(has_new_replies_, false); }
+  // Ends the relay if its client takes no replies any more.
+  void abort_if_unread() { saved_.client.is_closing |= has_client_failed_; }
+  // True if another server forwards the client to this one.
+  bool follows_other_relay() const { return !saved_.client.hops.empty(); }
   // True if the relay is to be destroyed.
   bool has_ended() const;
+
+  // Replaces the two send methods once the tenant has returned. It half-closes the upstream connection, and
+  // collects the remaining replies. Returns true at their end.
+  bool drain_upstream(std::span<char> scratch);
 
   // The result refers to the relay's descriptors. It is empty if the new home may have executed a part of it.
   std::optional<SavedRelay> save_state() const;
 
  private:
-  void abort_upstream();
-
   SavedRelay saved_;
   UniqueDescriptor client_;
   UniqueDescriptor upstream_;
@@ -62,6 +68,8 @@ class Relay {
   bool has_sent_end_ = false;
   bool is_connecting_ = false;
   bool has_blocked_replies_ = false;
+  bool has_new_replies_ = false;
+  bool has_client_failed_ = false;  // Its replies are discarded, and its requests still execute.
 };
 
 }  // namespace memtide

@@ -146,7 +146,7 @@ struct SavedSession {
 struct SavedConnection {
   void visit_state(auto& visit) {
     visit(descriptor, address, accept_index, session, input, output, arrival_time, activity_time, is_closing,
-          has_unsent_limit);
+          has_unsent_limit, hops);
   }
 
   int descriptor = -1;
@@ -159,6 +159,7 @@ struct SavedConnection {
   TimePoint activity_time;
   bool is_closing = false;  // It ends after `output`.
   bool has_unsent_limit = true;
+  std::vector<uint64_t> hops;  // The SavedRelay::hop of each relay on the way from the client.
 };
 
 struct SavedListener {
@@ -171,19 +172,21 @@ struct SavedListener {
 
 // What the old address of a tenant tells the new home of a connection that it forwards.
 struct ForwardedClient {
-  void visit_state(auto& visit) { visit(address, session, input); }
+  void visit_state(auto& visit) { visit(address, session, input, hops); }
 
   IpAddress address{};
   SavedSession session;
   std::string input;  // Empty unless the session is_within_request.
+  std::vector<uint64_t> hops;
 };
 
 // A forwarded connection. Its `client.input` and `client.output` precede the bytes in the two sockets.
 struct SavedRelay {
-  void visit_state(auto& visit) { visit(client, upstream_descriptor); }
+  void visit_state(auto& visit) { visit(client, upstream_descriptor, hop); }
 
   SavedConnection client;
   int upstream_descriptor = -1;  // Negative until the new home has taken the connection.
+  uint64_t hop = 0;              // Identifies the relay. Its upper half is a hash of its server's name.
 };
 
 struct SavedForwarder {

@@ -2,6 +2,7 @@
 
 #include <boost/asio/this_coro.hpp>
 
+#include "base/hash.h"
 #include "base/log.h"
 
 namespace memtide {
@@ -13,6 +14,9 @@ constexpr Duration kMinPollInterval = std::chrono::microseconds(500);
 constexpr int kWaitsPerPollInterval = 8;
 // An upgrade of the new home closes the connections that it has not admitted yet.
 constexpr int kMaxFailedAttempts = 2;
+
+// The tenant serves nobody meanwhile.
+constexpr Duration kReclaimTimeout = std::chrono::seconds(5);
 
 // The servers' clocks differ, so the time in a request is relative to its sending.
 void shift_idle_time(ForwardedClient& client, Duration offset) {
@@ -43,8 +47,9 @@ ShardRoute ForwardingService::Routes::find_route(const ShardId& id) {
   return route == by_shard.end() ? ShardRoute() : route->second;
 }
 
-ForwardingService::ForwardingService(ControlLoop& control, ShardDirectory& directory)
+ForwardingService::ForwardingService(ControlLoop& control, ShardDirectory& directory, const std::string& node)
     : directory_(directory) {
+  routes_->node_hash = hash_bytes(node, 0) | 1;
   control.run_task([&](const ControlLoop::Context& context) {
     frontend_ = &context.frontend;
     connector_ = &context.transport.get_connector();
@@ -67,9 +72,12 @@ void ForwardingService::set_routes(std::map<ShardId, ShardRoute> routes) {
 Result<> ForwardingService::prepare_forwarder(const ShardId& id) {
   if (old_addresses_.contains(id)) return {};
   try {
-    auto forwarder = std::make_unique<Forwarder>(Forwarder::Callbacks{
-        .connect_home = [this, id](ForwardedClient client) { return connect_home(id, std::move(client)); },
-        .reserve_descriptors = [this](int count) { return frontend_->try_open_descriptors(count); }});
+    auto forwarder = std::make_unique<Forwarder>(
+        routes_->node_hash,
+        Forwarder::Callbacks{
+            .connect_home = [this,
+                             id](ForwardedClient client) { return connect_home(id, std::move(client)); },
+            .reserve_descriptors = [this](int count) { return frontend_->try_open_descriptors(count); }});
     const std::scoped_lock lock(mutex_);
     old_addresses_[id].forwarder = std::move(forwarder);
     return {};
@@ -85,13 +93,31 @@ void ForwardingService::start_forwarding(const ShardId& id, const TenantConfig& 
   old_address.forwarder->start_forwarding(address, sockets, std::move(relays));
 }
 
-void ForwardingService::stop_accepting(const ShardId& id) {
-  if (!get_sockets(id).empty()) start_forwarding(id, {}, {}, {});
+std::vector<SavedConnection> ForwardingService::reclaim_clients(const ShardId& id) {
+  std::vector<SavedConnection> connections;
+  if (!old_addresses_.contains(id)) return connections;
+  for (SavedRelay& relay : old_addresses_.at(id).forwarder->reclaim_relays(kReclaimTimeout)) {
+    SavedConnection& connection = connections.emplace_back(std::move(relay.client));
+    connection.arrival_time = connection.activity_time = Clock::now();
+    const std::scoped_lock lock(routes_->mutex);
+    if (const auto returned = routes_->returned_clients.extract({id, relay.hop})) {
+      connection.session = returned.mapped().session;
+      connection.input.insert(0, returned.mapped().input);
+    } else {
+      connection.is_closing |= relay.upstream_descriptor >= 0;
+    }
+  }
+  remove_forwarder(id);
+  return connections;
 }
 
 void ForwardingService::remove_forwarder(const ShardId& id) {
-  const std::scoped_lock lock(mutex_);
-  old_addresses_.erase(id);
+  {
+    const std::scoped_lock lock(mutex_);
+    old_addresses_.erase(id);
+  }
+  const std::scoped_lock lock(routes_->mutex);
+  std::erase_if(routes_->returned_clients, [&](const auto& entry) { return entry.first.first == id; });
 }
 
 ListeningSockets ForwardingService::get_sockets(const ShardId& id) const {
@@ -177,8 +203,23 @@ asio::awaitable<void> ForwardingService::admit_connection(std::shared_ptr<Routes
   const bool has_secret =
       !route.secret.empty() &&
       is_equal_mac(request->proof, exchange.compute_proof(route.secret, /*is_sender=*/false));
-  while (has_secret && route.is_arriving && route.location.move_count <= request->move_count &&
-         exchange.is_open()) {
+  const std::vector<uint64_t>& hops = request->client.hops;
+  const auto own_hop =
+      std::ranges::find_if(hops, [&](uint64_t hop) { return hop >> kHopShift == routes->node_hash; });
+  if (has_secret && own_hop != hops.end() && route.is_arriving &&
+      route.location.move_count < request->move_count) {
+    const std::string admission =
+        encode_state(Response{.proof = exchange.compute_proof(route.secret, /*is_sender=*/true)});
+    co_await exchange.send_message(admission);
+    const std::optional<std::string> input = co_await exchange.receive_rest();
+    if (!input) co_return;
+    request->client.input += *input;
+    const std::scoped_lock lock(routes->mutex);
+    routes->returned_clients[{request->id, *own_hop}] = request->client;
+    co_return;
+  }
+  while (has_secret && own_hop == hops.end() && route.is_arriving &&
+         route.location.move_count <= request->move_count && exchange.is_open()) {
     co_await wait_for_timer(timer, kMinPollInterval + ((Clock::now() - start_time) / kWaitsPerPollInterval));
     route = routes->find_route(request->id);
   }
@@ -186,8 +227,8 @@ asio::awaitable<void> ForwardingService::admit_connection(std::shared_ptr<Routes
   const bool can_continue = !request->client.session.is_within_request() ||
                             (route.continues_requests && route.location.move_count == request->move_count);
   Response response{.location = route.location};
-  if (has_secret && route.is_served && can_continue && tenant != nullptr && tenant->has_endpoint() &&
-      exchange.is_open()) {
+  if (has_secret && own_hop == hops.end() && route.is_served && can_continue && tenant != nullptr &&
+      tenant->has_endpoint() && exchange.is_open()) {
     response = {.proof = exchange.compute_proof(route.secret, /*is_sender=*/true)};
     std::string greeting = exchange.seal_message(encode_state(response));
     tenant->get_endpoint().add_forwarded_connection(exchange.release_descriptor(), std::move(request->client),

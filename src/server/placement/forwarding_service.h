@@ -5,6 +5,10 @@
 // shard's secret, and the old one names the client's address and session. The new home then serves the
 // connection itself, outside the peers' TLS, or names a later location.
 //
+// If a shard returns, the connections that its old address has forwarded would pass through other servers and
+// come back. So the server takes the session and the input from such a connection, and serves the client's
+// own socket again.
+//
 // Thread-safe, but only one thread at a time may call the methods that change it.
 #pragma once
 
@@ -30,7 +34,7 @@ struct ShardRoute {
 class ForwardingService {
  public:
   // Both outlive the service.
-  ForwardingService(ControlLoop& control, ShardDirectory& directory);
+  ForwardingService(ControlLoop& control, ShardDirectory& directory, const std::string& node);
   ~ForwardingService();
   ForwardingService(const ForwardingService&) = delete;
   ForwardingService& operator=(const ForwardingService&) = delete;
@@ -42,9 +46,10 @@ class ForwardingService {
   // Requires prepare_forwarder. `address` is a ShardPlacement::old_address.
   void start_forwarding(const ShardId& id, const TenantConfig& address, const ListeningSockets& sockets,
                         std::vector<SavedRelay> relays);
-  // Its open connections stay.
-  void stop_accepting(const ShardId& id);
-  // Closes its connections too.
+  // Removes the forwarder of a shard that has returned, if any. The caller owns the descriptors of the
+  // result.
+  std::vector<SavedConnection> reclaim_clients(const ShardId& id);
+  // Closes its connections.
   void remove_forwarder(const ShardId& id);
   // Empty unless the shard's forwarder accepts connections.
   ListeningSockets get_sockets(const ShardId& id) const;
@@ -68,8 +73,10 @@ class ForwardingService {
   struct Routes {
     ShardRoute find_route(const ShardId& id);
 
+    uint32_t node_hash = 0;  // Constant.
     std::mutex mutex;
     std::map<ShardId, ShardRoute> by_shard;
+    std::map<std::pair<ShardId, uint64_t>, ForwardedClient> returned_clients;  // By their hop of this server.
   };
 
   asio::awaitable<UniqueDescriptor> connect_home(ShardId id, ForwardedClient client);

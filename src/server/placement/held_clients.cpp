@@ -60,17 +60,29 @@ void resume_tenant_clients(ControlLoop& control, const std::string& tenant) {
   run_paused(control, tenant, [](TenantEndpoint& endpoint) { endpoint.set_held(false); });
 }
 
+void attach_tenant_clients(ControlLoop& control, const TenantConfig& tenant,
+                           std::vector<SavedConnection> connections) {
+  control.run_task([&](const Context& context) {
+    context.tenants.find_tenant(tenant.name)->apply_endpoint_config(tenant);
+  });
+  run_paused(control, tenant.name, [&](TenantEndpoint& endpoint) {
+    endpoint.restore_connections({.connections = std::move(connections)});
+  });
+}
+
 DetachedClients detach_tenant_clients(ControlLoop& control, const std::string& tenant,
                                       bool includes_unix_clients) {
   return control.run_task([&](const Context& context) {
     DetachedClients clients{.endpoint = context.tenants.find_tenant(tenant)->take_endpoint()};
-    const std::unique_ptr<ThreadPause> pause = context.frontend.pause_threads();
+    std::unique_ptr<ThreadPause> pause = context.frontend.pause_threads();
     for (SavedConnection& connection : clients.endpoint->save_connections().connections) {
       if (is_sending_chain(connection) || (is_user_address(connection.address) && !includes_unix_clients))
         continue;
       connection.descriptor = fcntl(connection.descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
       if (connection.descriptor >= 0) clients.relays.push_back({.client = std::move(connection)});
     }
+    pause.reset();
+    clients.endpoint->release_addresses({});  // Otherwise its descriptors would keep ended connections open.
     std::ranges::sort(clients.relays, {}, [](const SavedRelay& relay) { return relay.client.accept_index; });
     return clients;
   });

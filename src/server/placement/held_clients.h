@@ -12,8 +12,13 @@ namespace memtide {
 Result<> hold_tenant_clients(ControlLoop& control, const std::string& tenant);
 void resume_tenant_clients(ControlLoop& control, const std::string& tenant);
 
+// Opens the endpoint of a tenant that has arrived, with `connections` and without sockets, and holds it until
+// resume_tenant_clients.
+void attach_tenant_clients(ControlLoop& control, const TenantConfig& tenant,
+                           std::vector<SavedConnection> connections);
+
 struct DetachedClients {
-  // Its destructor leaves the relays' connections open, and may wait for a silent lender.
+  // It has no connection, but its destructor may wait for a silent lender.
   std::unique_ptr<TenantEndpoint> endpoint;
   std::vector<SavedRelay> relays;
 };

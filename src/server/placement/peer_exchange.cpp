@@ -44,6 +44,14 @@ asio::awaitable<std::optional<std::string>> PeerExchange::receive_bytes() {
   co_return std::string(*message);
 }
 
+asio::awaitable<std::optional<std::string>> PeerExchange::receive_rest() {
+  std::string bytes;
+  const auto result =
+      co_await asio::async_read(**socket_, asio::dynamic_buffer(bytes, kMaxMessageBytes), kAwait);
+  if (std::get<ErrorCode>(result) != asio::error::eof) co_return std::nullopt;
+  co_return bytes;
+}
+
 std::string PeerExchange::compute_proof(const std::string& secret, bool is_sender) const {
   const auto key = std::bit_cast<std::array<char, sizeof(AesGcm::Key)>>(
       is_sender ? session_.tls->export_sending_key() : session_.tls->export_receiving_key());

@@ -27,6 +27,9 @@ class PeerExchange {
     co_return message;
   }
 
+  // Returns the bytes that follow the last message, once the peer has closed the connection.
+  asio::awaitable<std::optional<std::string>> receive_rest();
+
   // Shows that the sender has `secret`, on this connection and in that direction only.
   std::string compute_proof(const std::string& secret, bool is_sender) const;
   bool is_open() const { return (*socket_)->is_open(); }

@@ -81,7 +81,7 @@ PlacementManager::PlacementManager(ControlLoop& control, std::shared_ptr<const C
     : control_(control),
       path_(std::move(initial.path)),
       directory_(std::move(initial.directory)),
-      forwarding_(control, *directory_),
+      forwarding_(control, *directory_, initial.file.node.name),
       file_(std::move(initial.file)),
       records_(std::move(initial.records)),
       needs_save_(initial.needs_save),
@@ -444,9 +444,16 @@ Result<> PlacementManager::discard_arrival(const Move& move) {
 
 void PlacementManager::open_endpoint(const Move& move) {
   const std::scoped_lock lock(mutex_);
-  settle_arrival(admissions_.at(move.tenant));
+  const Arrival& arrival = admissions_.at(move.tenant);
+  std::vector<SavedConnection> connections = forwarding_.reclaim_clients(arrival.placement.location.id);
+  const bool has_connections = !connections.empty();
+  // Any of them may have an abandoned write, so no request runs until all are back.
+  if (has_connections)
+    attach_tenant_clients(control_, moving_tenants_.at(move.tenant), std::move(connections));
+  settle_arrival(arrival);
   partial_value_deadlines_[move.tenant] = Clock::now() + kPartialValueTimeout;
   log_failure(apply_config(/*must_fit=*/false), "serve the moved tenant");
+  if (has_connections) resume_tenant_clients(control_, move.tenant);
 }
 
 Result<> PlacementManager::confirm_arrival(const Move& move) {
@@ -475,7 +482,7 @@ Result<> PlacementManager::confirm_arrival(const Move& move) {
 
 void PlacementManager::settle_arrival(const Arrival& arrival) {
   const ShardId& id = arrival.placement.location.id;
-  forwarding_.stop_accepting(id);
+  forwarding_.remove_forwarder(id);
   records_.placements[id] = arrival.placement;
   records_.arrivals.erase(id.tenant);
   moving_tenants_.erase(id.tenant);
@@ -558,14 +565,10 @@ void PlacementManager::publish_state() {
 void PlacementManager::update_forwarders() {
   for (const auto& [id, counters] : forwarding_.get_counters()) {
     const ShardPlacement* placement = records_.find_placement(id);
-    const bool is_here = placement == nullptr || placement->location.node == file_.node.name;
-    // The connections of a shard that has returned continue through its other homes.
-    if (!departures_.contains(id.tenant) &&
-        (is_here ? counters.open_connections == 0 : !placement->old_address))
+    if (!departures_.contains(id.tenant) && (placement == nullptr || !placement->old_address))
       forwarding_.remove_forwarder(id);
   }
   for (const auto& [id, placement] : records_.placements) {
-    if (!placement.old_address) forwarding_.stop_accepting(id);
     if (!placement.old_address || !forwarding_.get_sockets(id).empty() || find_shard(*config_, id) != nullptr)
       continue;
     const Config addresses{.tenants = {*placement.old_address}};
