@@ -66,15 +66,3 @@ The first row ran on a loaded machine. The two changes were measured only togeth
 
 Chain heads are the one cost that is proportional to items: about 0.25 ms for each thousand (extrapolated from the two rows). So a server with over
 about 400,000 chains, or with fewer cores, pauses for more than 200 ms. A table of chains inside the arena would remove that, and would make its layout part of the format.
-
-## What a move would add
-
-None of this is built. A manifest already names its lenders by incarnation, and no byte in the arena holds a slot number, so the pages can be copied as they are.
-
-- **Translation.** Local page indexes appear in `Segment::slot`, the directory locations, the slot allocator and the index's blocks. Every `TimePoint` passes through
-  the reader, which can shift it. Expiries need the tenant's clock offset, or a refusal if the clocks differ.
-- **Copying.** Rounds that send only the changed blocks of the local slots would need no new index. A complete segment changes only by an expiry in place, so a counter
-  of those would limit the round in the pause to the index, the directories and the open segments.
-- **Leases.** The destination asks for the source's pages after the commit. The lender answers with an ordinary grant whose fence keeps the bytes readable. The restoration
-  then needs the new generations, and drops the pages that were not granted.
-- **Open cases.** The destination may be a lender of the tenant, and the tenant may hold more local pages than its size.

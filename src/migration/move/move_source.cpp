@@ -148,6 +148,10 @@ class Transfer {
   }
 
   std::string describe_failure(const std::string& error) const {
+    if (pause_deadline_ && environment_.get_time() >= *pause_deadline_)
+      return fmt::format(
+          "server {:?} has not restored it within {:.2f} s, the longest pause that lease_term allows",
+          move_.destination_name, to_seconds(timeouts_.pause));
     return fmt::format("the connection to server {:?} failed: {}", move_.destination_name, error);
   }
 

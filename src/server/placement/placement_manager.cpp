@@ -610,7 +610,7 @@ void PlacementManager::release_partial_values(TimePoint now) {
     if (now < deadline || departures_.contains(name)) continue;
     partial_value_deadlines_.erase(name);
     publish_state();
-    control_.run_task([&, &name = name](const Context& context) {
+    control_.run_task([&](const Context& context) {
       const RunningTenant* tenant = context.tenants.find_tenant(name);
       if (tenant == nullptr || !tenant->has_endpoint()) return;
       tenant->get_endpoint().wait_for_forwarded_connections();
