@@ -12,7 +12,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
-from support.processes import BINARY_DIRECTORY, scale_timeout, start_process, wait_until
+from support.processes import (BINARY_DIRECTORY, is_sanitizer_build, measure_cpu_slowdown, scale_timeout, start_process,
+                               wait_until)
+
+MAX_CPU_SLOWDOWN = 5  # So a missing reply is reported before pytest's timeout.
 
 
 @dataclass
@@ -47,13 +50,19 @@ def get_percentile(histogram: Counter[int], percentile: float) -> int:
     return 0
 
 
+def choose_reply_timeout_seconds() -> int:
+    """With a sanitizer, it omits the share of the time in which the running servers have waited for a CPU."""
+    slowdown = min(measure_cpu_slowdown(), MAX_CPU_SLOWDOWN) if is_sanitizer_build() else 1
+    return round(scale_timeout(30) * slowdown)
+
+
 class HistoryRun:
     """A context manager. On exit it raises AssertionError after an illegal history, a timeout, or a server error."""
 
     def __init__(self, *endpoints: str, **options: object) -> None:
         """`options` are those of memtide-history, with underscores. True stands for a flag."""
         arguments = list(endpoints)
-        defaults = {"duration": "2h", "report_interval": "100ms", "reply_timeout": f"{scale_timeout(30)}s"}
+        defaults = {"duration": "2h", "report_interval": "100ms", "reply_timeout": f"{choose_reply_timeout_seconds()}s"}
         for name, value in (defaults | options).items():
             arguments += ["--" + name.replace("_", "-")] + ([] if value is True else [str(value)])
         self._process = start_process(BINARY_DIRECTORY / "memtide-history", *arguments,

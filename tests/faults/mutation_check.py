@@ -12,6 +12,7 @@ from pathlib import Path
 from support.processes import SOURCE_DIRECTORY
 
 TEST_FAILURE_EXIT_CODE = 1  # Of GoogleTest and of pytest.
+TIMEOUT_SECONDS = 600  # The run without a mutation has to meet it too.
 
 
 @dataclass(frozen=True)
@@ -257,10 +258,11 @@ def run_tests(tree: Path, tests: list[str], job_count: int) -> dict[str, int]:
     subprocess.run(["cmake", "--build", "build", "--parallel", str(job_count), "--target", *targets],
                    cwd=tree, stdout=sys.stderr, check=True)
     environment = os.environ | {"MEMTIDE_BINARY_DIRECTORY": str(tree / "build/bin")}
-    # With a check removed, a later test can loop and allocate without end.
+    # With a check removed, a test can loop and allocate without end.
     commands = {test: [f"build/tests/{test}", "--gtest_brief=1", "--gtest_fail_fast"] if is_unit_test(test)
                 else [sys.executable, "-m", "pytest", "-q", resolve_pytest_id(tree, test)] for test in tests}
-    return {test: subprocess.run(command, cwd=tree, env=environment, stdout=sys.stderr).returncode
+    return {test: subprocess.run(["timeout", "--signal=KILL", str(TIMEOUT_SECONDS), *command], cwd=tree,
+                                 env=environment, stdout=sys.stderr).returncode
             for test, command in commands.items()}
 
 
@@ -272,7 +274,7 @@ def check_mutation(tree: Path, mutation: Mutation, job_count: int) -> bool:
     path.write_text(source.replace(mutation.original, mutation.replacement))
     exit_codes = run_tests(tree, mutation.tests, job_count)
     path.write_text(source)
-    # A negative code is a crash of the test, which also detects the mutation.
+    # A negative code is a crash or a timeout of the test, which also detects the mutation.
     detections = {test: code == TEST_FAILURE_EXIT_CODE or code < 0 for test, code in exit_codes.items()}
     for test, is_detected in detections.items():
         print(f"without the {mutation.name}: {test} {'fails' if is_detected else 'DOES NOT FAIL'}", flush=True)
