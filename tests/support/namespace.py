@@ -4,6 +4,7 @@ There it has only a loopback interface, and may drop packets and replace system 
 """
 
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -43,13 +44,19 @@ def run_in_namespace(test_id: str, temporary_directory: Path) -> None:
 def drop_packets(*matches: str, verdict: str = "drop") -> Iterator[None]:
     """Drops each packet that satisfies one of the nftables expressions `matches`, silently unless `verdict` rejects."""
     assert is_in_namespace()
-    rules = "".join(f"{match} {verdict}\n" for match in matches)
+    rules = "".join(f"{match} counter {verdict}\n" for match in matches)
     subprocess.run(["nft", "-f", "-"], check=True, text=True,
                    input=f"table inet faults {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
     try:
         yield
     finally:
         subprocess.run(["nft", "delete", "table", "inet", "faults"], check=True)
+
+
+def count_dropped_packets() -> int:
+    """Call it inside drop_packets."""
+    rules = subprocess.check_output(["nft", "list", "table", "inet", "faults"], text=True)
+    return sum(map(int, re.findall(r"counter packets (\d+)", rules)))
 
 
 def replace_hosts_file(directory: Path, addresses_by_name: dict[str, list[str]]) -> None:

@@ -122,7 +122,7 @@ def test_keys_are_free_after_a_crash_that_follows_a_reset(tenant):
 def test_server_stops_while_a_mutation_waits(tenant):
     tenant.lender.pause()
     with socket.create_connection(tenant.endpoint) as connection:
-        connection.sendall(b"".join(format_store(key, b"x", command=b"append") for key in KEYS))
+        connection.sendall(b"".join(format_store(key, b"x", command=b"prepend") for key in KEYS))
         wait_until(lambda: "lender_suspect" in tenant.server.read_log(), "the suspicion")
         tenant.server.send_signal(signal.SIGTERM)
         wait_until(lambda: not tenant.server.is_running(), "the server's exit")

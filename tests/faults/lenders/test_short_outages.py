@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import pytest
 
 from support.fleet import make_tenant, split_address
-from support.namespace import drop_packets
+from support.namespace import count_dropped_packets, drop_packets
 from support.processes import is_sanitizer_build, wait_until
 from support.remote_tenant import RemoteTenant
 from support.run_queue_delays import RunQueueDelays
@@ -81,28 +81,34 @@ def test_lost_syn_does_not_lengthen_an_outage(fleet):
     wait_until(lambda: "lender_recovered" in tenant.server.read_log(), "the recovery")
 
 
-def count_lost_appends(tenant, keys, packet_match):
-    """Drops `packet_match` meanwhile. Omits the items that a busy machine has evicted before their upload."""
+def count_lost_prepends(tenant, keys, packet_match):
+    """Drops `packet_match` meanwhile. Omits the items that a busy machine has evicted before their upload.
+
+    Unlike `append`, `prepend` always reads a remote value.
+    """
     client = tenant.server.connect(tenant.name)
     evicted_count = tenant.server.get_tenant_status(tenant.name)["evicted_items"]
     with drop_packets(packet_match):
-        return max(0, sum(not client.append(key, b"suffix", noreply=False) for key in keys) - evicted_count)
+        lost_count = sum(not client.prepend(key, b"prefix", noreply=False) for key in keys)
+        if count_dropped_packets() == lost_count == 0:
+            pytest.fail(f"no packet has matched {packet_match!r}")
+    return max(0, lost_count - evicted_count)
 
 
 @pytest.mark.own_network
-def test_append_survives_lost_syns_at_a_lender_that_answers_probes(fleet):
+def test_prepend_survives_lost_syns_at_a_lender_that_answers_probes(fleet):
     """TCP repeats a SYN only twice within the connection timeout, after which the lender would be suspect."""
     tenant = RemoteTenant(fleet, trading={"lease_term": "20s"})
     keys = list(tenant.store_remote_items())[:100]
     port = split_address(tenant.lender.peer_address)[1]
     suspicion_count = tenant.server.get_metric("lender_suspicions_total")
-    assert count_lost_appends(tenant, keys, f"tcp dport {port} tcp flags == syn numgen inc mod 1000 < 3") == 0
+    assert count_lost_prepends(tenant, keys, f"tcp dport {port} tcp flags == syn numgen inc mod 1000 < 3") == 0
     assert tenant.server.get_metric("lender_suspicions_total") == suspicion_count
 
 
 @pytest.mark.own_network
 @pytest.mark.xfail(is_sanitizer_build(), reason="n137: slow handshakes use up the wait", raises=AssertionError)
-def test_append_survives_the_loss_of_every_second_syn(fleet):
+def test_prepend_survives_the_loss_of_every_second_syn(fleet):
     tenant = RemoteTenant(fleet, trading={"lease_term": "20s"})
     keys = list(tenant.store_remote_items())[:100]
     tenant.server.config["trading"]["read_timeout"] = "50ms"
@@ -110,7 +116,7 @@ def test_append_survives_the_loss_of_every_second_syn(fleet):
     wait_until(lambda: "config_reloaded" in tenant.server.read_log())
     port = split_address(tenant.lender.peer_address)[1]
     delays = RunQueueDelays(*fleet.servers)
-    lost_count = count_lost_appends(tenant, keys, f"tcp dport {port} tcp flags == syn numgen inc mod 2 == 0")
+    lost_count = count_lost_prepends(tenant, keys, f"tcp dport {port} tcp flags == syn numgen inc mod 2 == 0")
     # A read times out only if its second SYN, which is due after 10 ms, and the handshake are 40 ms late.
     if lost_count > 0 and (delay_seconds := sum(delays.read_new_delays_seconds())) >= 0.04:
         pytest.xfail(f"n137: lost {lost_count} items after waits of {delay_seconds:.2f} s for a CPU")
@@ -119,13 +125,11 @@ def test_append_survives_the_loss_of_every_second_syn(fleet):
 
 @pytest.mark.own_network
 @pytest.mark.xfail(reason="n137: a series of lost replies uses up the wait", raises=AssertionError)
-def test_append_survives_lost_replies_at_a_lender_that_answers_probes(fleet):
+def test_prepend_survives_lost_replies_at_a_lender_that_answers_probes(fleet):
     tenant = RemoteTenant(fleet, trading={"lease_term": "20s"})
-    client = tenant.server.connect(tenant.name)
     keys = list(tenant.store_remote_items())[:100]
     tenant.server.config["trading"]["read_timeout"] = "50ms"
     tenant.server.reload()
     wait_until(lambda: "config_reloaded" in tenant.server.read_log())
     port = split_address(tenant.lender.peer_address)[1]
-    with drop_packets(f"tcp sport {port} meta length > 1000 numgen inc mod 1000 < 20"):
-        assert all(client.append(key, b"suffix", noreply=False) for key in keys)
+    assert count_lost_prepends(tenant, keys, f"tcp sport {port} meta length > 1000 numgen inc mod 1000 < 20") == 0

@@ -17,10 +17,12 @@ RECALL_SECONDS = 0.05
 MIN_RETAINED_SHARE = 0.85  # After such a delay. An owner that recalls nothing keeps under 70%.
 
 
-def store_batches(client, prefix, count, delay_seconds):
+def store_batches(client, prefix, count, delay_seconds, is_fill=False):
     batches = [{(key := f"{prefix}:{index}"): make_incompressible_value(key, VALUE_BYTES)
                 for index in range(start, start + 100)} for start in range(0, count, 100)]
     for batch in batches:
+        if is_fill:  # The sets of a loader, which reads nothing, wait for the link.
+            client.get_many(batch)
         assert client.set_many(batch) == []
         time.sleep(delay_seconds)
 
@@ -82,5 +84,5 @@ def test_neighbor_keeps_its_items_while_a_throttled_owner_fills_a_reservation(fl
     time.sleep(2.5)  # For its offer.
     expected_count = sale.stats()[b"curr_items"]
     home.run_command("reserve", "carts", "200MiB", "--for", "1h")
-    store_batches(home.connect("carts"), "cart", 28_000, 0.009)
+    store_batches(home.connect("carts"), "cart", 28_000, 0.009, is_fill=True)
     assert sale.stats()[b"curr_items"] == expected_count

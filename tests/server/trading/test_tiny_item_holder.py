@@ -10,7 +10,6 @@ from support.text_connection import TextConnection, format_store
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="stores two million items")
-@pytest.mark.xfail(reason="N59: the holder evicts too slowly to free its index", raises=AssertionError)
 def test_owner_keeps_a_fast_fill_beside_a_holder_of_tiny_items(fleet):
     home = fleet.add_server("home", make_tenant("carts", "64MiB", max_remote="0B", compression="off"),
                             make_tenant("counters", "16MiB", compression="off"))
