@@ -48,6 +48,18 @@ TEST(LaggingLenderTest, AWriterWaitsForASlowLinkAndLosesNothingThatFits) {
   EXPECT_EQ(count_hits(client, 0, 3000, 900), 3000);
 }
 
+TEST(LaggingLenderTest, NoFillWaitsForACongestedLinkBesideFreeLeasedSlots) {
+  AccessState connection;
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  TestClient client(harness);
+  set_lagging(harness);
+  for (uint32_t index = 0; index < 3000; ++index) {
+    ASSERT_EQ(count_hits(client, index, 1, 900), 0);
+    ASSERT_EQ(store_over_slow_link(harness, connection, index, 900, 164'000), Duration()) << index;
+  }
+  EXPECT_GT(harness.get_usage().free_remote_pages, 0);
+}
+
 TEST(LaggingLenderTest, NoWriterOfAFullTenantWaitsForATransfer) {
   AccessState connection;
   CacheHarness harness({.local_pages = 64, .remote_pages = 64});

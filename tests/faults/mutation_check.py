@@ -185,7 +185,7 @@ MUTATIONS = [
     Mutation("exemption of bounded pipelines from shedding", "src/frontend/scheduling/backlog_monitor.cpp",
              "peak_get_count_ = get_count;", "", ["frontend_test"]),
     Mutation("exemption of fills from waits", "src/cache/space/slot_wait_queue.cpp",
-             "kind == WriterKind::kFill && is_congested", "is_congested && false", ["end_to_end_test"]),
+             "kind == WriterKind::kFill && is_congested", "is_congested && false", ["cache_test"]),
     Mutation("limit of the waits of fills", "src/cache/space/slot_wait_queue.cpp",
              "if (kind != WriterKind::kLoader) may_wait", "if (kind == WriterKind::kOther) may_wait",
              ["cache_test"]),
