@@ -152,17 +152,16 @@ struct alignas(kCacheLineBytes) Segment {
 
   // The latest since the last census of replication, under `mutex`. Readers prefer the other copy.
   mutable std::optional<UnreadableCopy> unreadable_copy;
+  bool is_moving = false;          // To another local slot, so no expiry may change in place. Under `mutex`.
+  uint32_t slot_change_count = 0;  // Cumulative, under the Log's mutex.
 
-  // Guards the next four fields and the directory's bytes. Only the stale marks' lock is taken under it.
+  // Guards the next three fields and the directory's bytes. Only the stale marks' lock is taken under it.
   alignas(kCacheLineBytes) mutable std::mutex mutex;
-  bool is_moving = false;         // To another local slot, so no expiry may change in place.
-  mutable float read_weight = 0;  // The remote reads, which each census of replication decays.
   DirectoryLocation directory;
   // The first remote_copy_count, with a replica last. The last copy of a freed or dropped segment stays, for
   // readers in progress.
   std::array<RemoteCopy, kMaxRemoteCopyCount> remote_copies;
-
-  uint32_t slot_change_count = 0;  // Cumulative, under the Log's mutex.
+  mutable float read_weight = 0;  // The remote reads, which each census of replication decays.
 
   // Written by workers.
   std::atomic<uint32_t> write_offset{0};           // With kSealedFlag.
@@ -193,7 +192,8 @@ struct alignas(kCacheLineBytes) Segment {
   } maintenance;
 };
 
-// With small pages, the segments are the largest part of the memory beyond the pool.
+// With small pages, the segments are the largest part of the memory beyond the pool. On arm64, where
+// std::mutex has 8 more bytes, the two middle cache lines are full.
 static_assert(sizeof(Segment) <= 4 * kCacheLineBytes);
 
 // Identifies one use of a segment id, for work that can outlast it.
