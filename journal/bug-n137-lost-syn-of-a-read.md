@@ -28,7 +28,9 @@ A few in a row exhaust the 200 ms. No bounded wait survives every sequence of lo
 
 **Cost.** One more descriptor for each connection that is waiting for its SYN, and up to 20 more SYNs.
 
-**Tests.** `RedundantConnectTest.*`, and `test_append_survives_lost_syns_at_a_lender_that_answers_probes`, which failed without the fix.
-`test_append_survives_the_loss_of_every_second_syn` has a `read_timeout` of 50 ms, and lost items in 7 of 8 runs without the fix. It reports a loss as an
+**Tests.** `RedundantConnectTest.*`, and `test_prepend_survives_lost_syns_at_a_lender_that_answers_probes`, which failed without the fix.
+`test_prepend_survives_the_loss_of_every_second_syn` has a `read_timeout` of 50 ms, and lost items in 7 of 8 runs without the fix. It reports a loss as an
 expected failure under a sanitizer, or if the servers' threads have waited 40 ms for a CPU.
-`test_append_survives_lost_replies_at_a_lender_that_answers_probes` is expected to fail.
+`test_prepend_survives_lost_replies_at_a_lender_that_answers_probes` is expected to fail.
+
+These three used `append` until that stopped reading the value. They then passed with no packet dropped, and now fail in that case. With `prepend`, the last one fails in 8 of 8 runs.

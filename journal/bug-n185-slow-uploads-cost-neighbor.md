@@ -17,3 +17,6 @@ scripts of N156 and N158, but up to ten writes in a fill came within 50 ms of an
 
 **Test.** `test_neighbor_keeps_its_items_while_a_throttled_owner_fills_a_reservation`, expected to fail. It passes with the programs from
 before N158's fix.
+
+In 0.4.0 one loader waits for the link, and its neighbor lost nothing in 15 of 15 runs. It still lost 37% to an owner that gets each key before it sets it, and 15% to 14 loaders (one run each).
+So the test now gets each key first, and fails in 8 of 8 runs.

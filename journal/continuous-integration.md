@@ -27,7 +27,11 @@ The largest compiler process had 649 MiB, which set the allowance of 1 GiB for e
 | One pytest worker for two cores, and no batches | 17 workers instead of 3 on 32 cores, and 2 instead of 1 on 2 cores | Taken |
 | The fault tests first | Avoids a long tail, but 17 racing fleets would need 80 cores with TSan | Replaced: they are mixed with the first 60% of the others, in a fixed order |
 | The two longest process tests first | Not measured by itself. With TSan they take 208 and 225 s of a suite of 310 s. | Taken |
-| No TSan for seven long suites with one thread | Single tests of `CapacityTest` took up to 68 s under load | Taken. Six of them pass with a `pthread_create` that ends the process. `DifferentialTest` starts memcached, so only its source was checked. |
+| No TSan for seven named suites with one thread | Single tests of `CapacityTest` took up to 68 s under load | Replaced by the next: the list missed most such tests, and had the upgrade tests of the model, which do start threads |
+| No TSan for any test that took 0.1 s in another build of the same run and started no thread or process | About 400 tests, with 2,400 of the 4,200 s that TSan's unit tests took in one run | Taken. `__libc_single_threaded` tells. Shorter tests still run, for the check of lock order. |
+| Two seeds of `memtide-sim search` under TSan instead of 20 | 83 s, where 20 seeds exceeded 600 s, both under heavy load | Taken. Each seed has one thread, and ASan runs the 20. |
+| CTest gets the release build's durations for the other builds, and starts the longest tests first | Not measured. ASan's unit tests took 144 s, of which 102 were their sum divided by 32. | Taken |
+| Another container than `absl::btree_map` for the order of segments | Its iteration and ASan's stack frames took about 40% of two long tests under ASan, by `perf` | Not tried |
 | Fuzzers share the ASan build | Saves 1,020 s. But the counters slow two simulator tests by 31% and 57%, which extrapolates to 1,100 to 1,700 s for both suites. | Tried and undone: the added time is on the critical path, and in tests with timeouts |
 | One precompiled header for the sanitizer builds | 2.5 to 1.4 s and 3.7 to 3.3 s for two files; about 500 to 1,500 s in all, extrapolated | Not taken. It shortens only steps that run in the tests' idle time. |
 | A unity build for each target | Not measured | Not needed for clang-tidy any more. Equal names in anonymous namespaces would break only CI's builds. |
@@ -87,7 +91,13 @@ A reviewer (a model) that did not write these replacements has read and accepted
 | `ModelTest` | A refused large `add` needs a counted store without memory | Each refusal now needs that evidence. Interleaved connections, which had none, may have it too. |
 | Resident memory | Includes `RssShmem` | The pool is a memfd |
 
-The two bounds of `test_wait_bounds.py` stay. They omit waits for a CPU, but cannot tell a SIGSTOP from the blocked worker that they look for.
+The two bounds of `test_wait_bounds.py` stay. They omit waits for a CPU, and the time in which the process is in the state T, which a blocked worker never causes.
+With a SIGSTOP of 0.6 s both failed before, and both now pass, also with 2 s.
+
+Under TSan at a load average of 170, nine batches of a history got no reply in 90 s. Two such fleets on one shared CPU had the same throughput, about 250 requests a second, and never stopped,
+but single batches took up to 19 s. So the cause is probably that tail. With a sanitizer, the reply timeout is now multiplied by the servers' CPU slowdown, at most by 5.
+
+`CartsThatOutrunTheLinkDelayNoGets` is deterministic, but 2 of 32 seeds exceed its p99 of 200 ms: seed 17 has 203 ms, and seed 8 has 864 ms with a stall of 310 ms. The cause was not found. Its seeds and bounds stay.
 
 ### The model test's unreleased pages
 
@@ -99,11 +109,29 @@ One thread with short histories reproduced it for 7 of 3,160 seeds. No page leak
 
 With the final changes, 3,517 of 3,517 seeds passed, and so did 945 runs of the concurrent test on 1 to 24 CPUs.
 
+## Tests that had stopped checking
+
+The first whole run of the mutation check, and a second review by a model that had written none of the code, found these.
+
+| Test | Fault | Now |
+| --- | --- | --- |
+| `fault_scenario_test`, without the ledger's floor | Racks and replicas changed every seed's scenario. Only 2 of 200 seeds show that mutation, none of the 40. | `AFloorThatIsRaisedDuringARelease*` fails. The simulator fails without the configured floor. |
+| `NoticesEndWithinTheSettleTime` | Likewise: with a notice of two terms, 1 of 400 seeds fails, and not 132 or 353 | `ReloadNoticeLengthTest` checks the length |
+| `end_to_end_test`, without the exemption of fills from waits | It passed | `NoFillWaitsForACongestedLink*` fails |
+| The mutation check | It could not run `test_nonce_reuse.py`, one mutation did not compile, and another makes `cache_test` loop | Fixed, and each test has a timeout |
+| Three tests of [lost packets](bug-n137-lost-syn-of-a-read.md), and one of a [throttled owner](bug-n185-slow-uploads-cost-neighbor.md) | Their workloads no longer met the fault | They do again |
+| The misses with replicas on a slow link | The bound was 5% instead of 1%. Over 16 seeds the ratio is 1.001, with a standard deviation of 0.85%. | 1% of the sum of 12 seeds, without sanitizers. The fast link keeps 1% for each seed. |
+| `test_a_recall_loses_no_item` | It asserts no promotion | Kept: if the holder stalls, a move is as correct. `ADrainPromotesReplicas` runs the same control plane, and `end_to_end_test` fails without promotions. |
+| The racing clients on replicas | No flush | `test_racing_clients_see_no_flushed_value_in_a_replica` |
+
+A cross build for arm64 with Debian's compiler and libraries failed, since its larger `std::mutex` made `Segment` exceed four cache lines. The fields were reordered. CI has no such build.
+
 ## Tests that 0.3.0 had weakened
 
 | Test | Now |
 | --- | --- |
 | `HITS_PER_TIMEOUT` | 500,000 again |
+| `test_congested_lender.py` | It has no `max_remote` again |
 | `NOT_STORED` in `unsteady_clients.py` | The old value must be gone. The test fails if a set that took under 500 ms is refused while no page is lost; a slower one counts as stalled. With no refusal allowed, 20 of 20 runs passed. |
 | `test_stalled_writers` | At most 50 of 100 sets may be refused, instead of 99; 17 to 27 were in 20 runs. The same 100 clients must all be stored in a tenant that has space for them. |
 | Nagle's algorithm, which passed on one clean trial in five | Two tests, see below |

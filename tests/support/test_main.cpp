@@ -13,6 +13,7 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+#include <iostream>
 
 namespace {
 
@@ -24,10 +25,6 @@ constexpr bool kHasThreadSanitizer = false;
 
 // Shorter tests still run, since ThreadSanitizer also checks the order of one thread's locks.
 constexpr std::clock_t kMinCpuTime = CLOCKS_PER_SEC / 10;
-
-class SkippingEnvironment : public testing::Environment {
-  void SetUp() override { GTEST_SKIP() << "another build has run this test on one thread"; }
-};
 
 bool has_reaped_child_process() {
   rusage usage{};
@@ -46,7 +43,8 @@ int main(int argc, char** argv) {
   const std::filesystem::path marker_path =
       directory / std::filesystem::path(argv[0]).filename().concat("." + test_name);
   if (kHasThreadSanitizer && std::filesystem::exists(marker_path)) {
-    testing::AddGlobalTestEnvironment(new SkippingEnvironment);
+    std::cout << "[  SKIPPED ] Another build has run this test on one thread.\n";  // CTest matches it.
+    return 0;
   }
   const int exit_code = RUN_ALL_TESTS();
   if (!kHasThreadSanitizer && __libc_single_threaded != 0 && !has_reaped_child_process() &&
