@@ -54,8 +54,8 @@ class MovingFleet(FaultFleet):
     def wait_for_home(self) -> Server:
         """Waits until no server is in a move. Exactly one must then have the tenant."""
         wait_until(lambda: not any(server.get_status()["moves"] for server in self.servers), "the end of the move")
-        homes = [server for server in self.servers
-                 if any(tenant["name"] == TENANT and tenant.get("serving") for tenant in server.get_status()["tenants"])]
+        homes = [server for server in self.servers for tenant in server.get_status()["tenants"]
+                 if tenant["name"] == TENANT and tenant.get("serving")]
         assert len(homes) == 1, f"the tenant is on {[server.name for server in homes]}"
         return homes[0]
 
@@ -107,7 +107,8 @@ def run_interrupted_moves(directory: Path, round_count: int, seed: int, max_faul
                     has_succeeded = command.result() is not None
                 has_moved = fleet.wait_for_home() == destination
                 assert has_moved or not has_succeeded
-                counts["finished_moves" if has_succeeded else "unconfirmed_moves" if has_moved else "aborted_moves"] += 1
+                outcome = "finished" if has_succeeded else "unconfirmed" if has_moved else "aborted"
+                counts[f"{outcome}_moves"] += 1
                 fleet.wait_until_joined()
             history.wait_for_count("server_memtide_remote_hits", 20)
         fleet.measure_recovery()
@@ -121,7 +122,8 @@ def main() -> None:
     parser.add_argument("--max-fault-seconds", type=float, default=2, help="A pause of 1 s aborts a move")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        print(dict(run_interrupted_moves(Path(directory), arguments.rounds, arguments.seed, arguments.max_fault_seconds)))
+        counts = run_interrupted_moves(Path(directory), arguments.rounds, arguments.seed, arguments.max_fault_seconds)
+    print(dict(counts))
 
 
 if __name__ == "__main__":

@@ -76,23 +76,22 @@ class ArrivingCache final : public ArrivingTenant {
         .map([&](std::future<void> completion) { completion_ = std::move(completion); });
   }
 
+  // The reservation is in force at the tenant's first report, so the market returns none of its pages.
   void finish_arrival(std::string_view lease_ticket) override {
     control_.run_task([&](const Context& context) {
       const TenantId id = get_tenant_status(context.tracker, name_).id;
       const Result<> claimed =
           context.tracker.claim_leases(id, lease_ticket, environment_.get_timeouts().pause, context.now);
-      if (claimed) return;
-      log_event(LogLevel::kWarning, "leases_not_claimed", "tenant={:?} error={:?}", name_, claimed.error());
-      managed_->finish_arrival({});
+      if (!claimed) {
+        log_event(LogLevel::kWarning, "leases_not_claimed", "tenant={:?} error={:?}", name_, claimed.error());
+        managed_->finish_arrival({});
+      }
+      const Result<> reserved =
+          context.tracker.reserve_pages(name_, reserved_pages_, reservation_end_ - context.now, context.now);
+      if (!reserved)
+        log_event(LogLevel::kWarning, "reservation_lost", "tenant={:?} error={:?}", name_, reserved.error());
     });
     completion_.wait();
-    if (reserved_pages_ == 0) return;
-    const Result<> reserved = control_.run_task([&](const Context& context) {
-      return context.tracker.reserve_pages(name_, reserved_pages_, reservation_end_ - context.now,
-                                           context.now);
-    });
-    if (!reserved)
-      log_event(LogLevel::kWarning, "reservation_lost", "tenant={:?} error={:?}", name_, reserved.error());
   }
 
  private:
