@@ -16,6 +16,7 @@ Measured in CPU seconds, on a shared 32-core VM at a load average of 20 to 90. T
 | clang-tidy 22 | 1,190 | | |
 
 So a run is bound by CPU time, and the tests need as much as the compilers. A process test uses half a core on average in the release build. A racing fleet uses up to five with TSan.
+On two CPUs that other jobs also used, `make test` passed in 16.5 minutes after its build, in one run: 232 s of CTest and 760 s of pytest.
 The largest compiler process had 649 MiB, which set the allowance of 1 GiB for each job.
 
 ## Options
@@ -124,7 +125,7 @@ The first whole run of the mutation check, and a second review by a model that h
 | `test_a_recall_loses_no_item` | It asserts no promotion | Kept: if the holder stalls, a move is as correct. `ADrainPromotesReplicas` runs the same control plane, and `end_to_end_test` fails without promotions. |
 | The racing clients on replicas | No flush | `test_racing_clients_see_no_flushed_value_in_a_replica` |
 
-A cross build for arm64 with Debian's compiler and libraries failed, since its larger `std::mutex` made `Segment` exceed four cache lines. The fields were reordered. CI has no such build.
+A cross build for arm64 with Debian's compiler and libraries failed, since its larger `std::mutex` made `Segment` exceed four cache lines. With the fields reordered, all programs build without a warning. They were not run, and CI has no such build.
 
 ## Tests that 0.3.0 had weakened
 
