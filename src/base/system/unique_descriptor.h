@@ -20,6 +20,8 @@ class UniqueDescriptor {
   }
 
   int get() const { return descriptor_; }
+  // The caller then owns it.
+  int release() { return std::exchange(descriptor_, -1); }
   explicit operator bool() const { return descriptor_ >= 0; }
 
  private:

@@ -1,6 +1,10 @@
 #include "server/placement/forwarding_service.h"
 
+#include <poll.h>
+
 #include <boost/asio/this_coro.hpp>
+#include <boost/asio/use_future.hpp>
+#include <deque>
 
 #include "base/hash.h"
 #include "base/log.h"
@@ -15,6 +19,8 @@ constexpr int kWaitsPerPollInterval = 8;
 // An upgrade of the new home closes the connections that it has not admitted yet.
 constexpr int kMaxFailedAttempts = 2;
 
+constexpr Duration kSpareConnectTime = std::chrono::seconds(5);
+constexpr size_t kDescriptorsPerSpareConnection = 16;  // They come out of the peers' quarter.
 // The tenant serves nobody meanwhile.
 constexpr Duration kReclaimTimeout = std::chrono::seconds(5);
 
@@ -39,6 +45,30 @@ struct ForwardingService::Response {
 
   std::string proof;       // Empty unless the connection is admitted.
   ShardLocation location;  // Otherwise, the latest that the server knows.
+};
+
+// Bounds the handshakes of one forwarder, since each takes up to milliseconds of the new home's control
+// thread.
+class ForwardingService::HandshakeQueue {
+ public:
+  asio::awaitable<void> start_handshake() {
+    if (++handshake_count_ <= kMaxHandshakeCount) co_return;
+    asio::steady_timer timer(co_await asio::this_coro::executor, TimePoint::max());
+    waiters_.push_back(&timer);
+    co_await timer.async_wait(kAwait);
+  }
+
+  void finish_handshake() {
+    if (handshake_count_-- <= kMaxHandshakeCount) return;
+    waiters_.front()->cancel();
+    waiters_.pop_front();
+  }
+
+ private:
+  static constexpr size_t kMaxHandshakeCount = 8;
+
+  size_t handshake_count_ = 0;  // With those that wait.
+  std::deque<asio::steady_timer*> waiters_;
 };
 
 ShardRoute ForwardingService::Routes::find_route(const ShardId& id) {
@@ -75,8 +105,10 @@ Result<> ForwardingService::prepare_forwarder(const ShardId& id) {
     auto forwarder = std::make_unique<Forwarder>(
         routes_->node_hash,
         Forwarder::Callbacks{
-            .connect_home = [this,
-                             id](ForwardedClient client) { return connect_home(id, std::move(client)); },
+            .connect_home =
+                [this, id, handshakes = std::make_shared<HandshakeQueue>()](ForwardedClient client) {
+                  return connect_home(id, std::move(client), handshakes);
+                },
             .reserve_descriptors = [this](int count) { return frontend_->try_open_descriptors(count); }});
     const std::scoped_lock lock(mutex_);
     old_addresses_[id].forwarder = std::move(forwarder);
@@ -84,6 +116,51 @@ Result<> ForwardingService::prepare_forwarder(const ShardId& id) {
   } catch (const std::exception& error) {
     return make_error("cannot start the thread that forwards tenant {:?}: {}", id.tenant, error.what());
   }
+}
+
+// One at a time, so that the destination's control thread keeps up with its leases.
+void ForwardingService::open_spare_connections(const std::string& peer_address, size_t count) {
+  count = std::min<size_t>(count, sysconf(_SC_OPEN_MAX) / kDescriptorsPerSpareConnection);
+  if (count == 0) return;
+  try {
+    asio::io_context context(1);
+    for (const TimePoint deadline = Clock::now() + kSpareConnectTime; count > 0 && Clock::now() < deadline;
+         --count) {
+      const auto socket = std::make_shared<TcpSocket>(context);
+      auto result = asio::co_spawn(
+          context, connector_->connect_peer(socket, peer_address, Channel::kForwarding, 0), asio::use_future);
+      context.restart();
+      context.run();
+      const std::optional<PeerSession> session = result.get();
+      if (!session) return;
+      const asio::ip::tcp protocol = socket->local_endpoint().protocol();
+      const std::scoped_lock lock(spare_mutex_);
+      spare_connections_.emplace(peer_address,
+                                 SpareConnection{UniqueDescriptor(socket->release()), protocol, *session});
+    }
+  } catch (const boost::system::system_error& error) {  // The clients then make their own.
+    log_event(LogLevel::kWarning, "forwarding_failed", "peer={:?} error={:?}", peer_address, error.what());
+  }
+}
+
+void ForwardingService::close_spare_connections() {
+  const std::scoped_lock lock(spare_mutex_);
+  spare_connections_.clear();
+}
+
+std::optional<PeerSession> ForwardingService::take_spare_connection(const std::string& peer_address,
+                                                                    TcpSocket& socket) {
+  const std::scoped_lock lock(spare_mutex_);
+  while (auto entry = spare_connections_.extract(peer_address)) {
+    SpareConnection& spare = entry.mapped();
+    // The destination closes one that has waited for kAdmissionTimeout.
+    if (pollfd request{.fd = spare.descriptor.get(), .events = POLLIN}; poll(&request, 1, 0) != 0) continue;
+    ErrorCode error;
+    if (socket.assign(spare.protocol, spare.descriptor.get(), error)) continue;
+    spare.descriptor.release();
+    return spare.session;
+  }
+  return std::nullopt;
 }
 
 void ForwardingService::start_forwarding(const ShardId& id, const TenantConfig& address,
@@ -155,7 +232,8 @@ std::vector<SavedForwarder> ForwardingService::save_forwarders() const {
 }
 
 // Each redirection leads to a newer location, so they cannot loop.
-asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(ShardId id, ForwardedClient client) {
+asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(
+    ShardId id, ForwardedClient client, std::shared_ptr<HandshakeQueue> handshakes) {
   const ShardRoute route = routes_->find_route(id);
   ShardLocation location = route.location;
   const auto follow_location = [&](const ShardLocation& later) {
@@ -166,8 +244,12 @@ asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(ShardId id, Fo
   follow_location(directory_.find_location(id));
   for (int failure_count = 0; failure_count < kMaxFailedAttempts;) {
     const auto socket = std::make_shared<TcpSocket>(co_await asio::this_coro::executor);
-    const std::optional<PeerSession> session =
-        co_await connector_->connect_peer(socket, location.peer_address, Channel::kForwarding, 0);
+    std::optional<PeerSession> session = take_spare_connection(location.peer_address, *socket);
+    if (!session) {
+      co_await handshakes->start_handshake();
+      session = co_await connector_->connect_peer(socket, location.peer_address, Channel::kForwarding, 0);
+      handshakes->finish_handshake();
+    }
     if (!session) {
       ++failure_count;
       continue;

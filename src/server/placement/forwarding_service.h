@@ -43,6 +43,10 @@ class ForwardingService {
 
   // Starts the shard's forwarder without sockets, unless it has one, so that start_forwarding cannot fail.
   Result<> prepare_forwarder(const ShardId& id);
+  // Makes the handshakes of up to `count` clients ahead of a move's pause. It blocks for about 5 s at most,
+  // and can overlap with other calls.
+  void open_spare_connections(const std::string& peer_address, size_t count);
+  void close_spare_connections();
   // Requires prepare_forwarder. `address` is a ShardPlacement::old_address.
   void start_forwarding(const ShardId& id, const TenantConfig& address, const ListeningSockets& sockets,
                         std::vector<SavedRelay> relays);
@@ -65,9 +69,15 @@ class ForwardingService {
  private:
   struct Request;
   struct Response;
+  class HandshakeQueue;
   struct OldAddress {
     std::unique_ptr<Forwarder> forwarder;
     ListeningSockets sockets;
+  };
+  struct SpareConnection {
+    UniqueDescriptor descriptor;
+    asio::ip::tcp protocol;
+    PeerSession session;
   };
   // Shared with the admissions on the control thread, which can outlive the service.
   struct Routes {
@@ -79,7 +89,10 @@ class ForwardingService {
     std::map<std::pair<ShardId, uint64_t>, ForwardedClient> returned_clients;  // By their hop of this server.
   };
 
-  asio::awaitable<UniqueDescriptor> connect_home(ShardId id, ForwardedClient client);
+  asio::awaitable<UniqueDescriptor> connect_home(ShardId id, ForwardedClient client,
+                                                 std::shared_ptr<HandshakeQueue> handshakes);
+  // Assigns it to `socket`.
+  std::optional<PeerSession> take_spare_connection(const std::string& peer_address, TcpSocket& socket);
   static asio::awaitable<void> admit_connection(std::shared_ptr<Routes> routes, const TenantSet& tenants,
                                                 TcpSocket socket, PeerSession session);
 
@@ -87,6 +100,8 @@ class ForwardingService {
   Frontend* frontend_ = nullptr;
   const PeerConnector* connector_ = nullptr;
   const std::shared_ptr<Routes> routes_ = std::make_shared<Routes>();
+  std::mutex spare_mutex_;
+  std::multimap<std::string, SpareConnection> spare_connections_;  // By peer address.
   mutable std::mutex mutex_;  // Of changes to `old_addresses_`, and of get_counters.
   std::map<ShardId, OldAddress> old_addresses_;
 };

@@ -20,6 +20,8 @@ using Context = ControlLoop::Context;
 constexpr Duration kExchangeInterval = std::chrono::seconds(10);
 // For the connections that were within a value at the commit.
 constexpr Duration kPartialValueTimeout = std::chrono::seconds(30);
+// After a move, for the clients that have been idle.
+constexpr Duration kSpareConnectionTimeout = std::chrono::seconds(5);
 // A tenant that waits for a silent lender stops later.
 constexpr Duration kStopTimeout = std::chrono::seconds(10);
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(2);
@@ -128,6 +130,7 @@ std::vector<MoveId> PlacementManager::run_due_work() {
   if (!lock) return {};
   const TimePoint now = Clock::now();
   release_partial_values(now);
+  if (departures_.empty() && now >= spare_deadline_) forwarding_.close_spare_connections();
   if (const uint64_t digest = directory_->get_digest(); std::exchange(adopted_digest_, digest) != digest) {
     change_time_ = now;
     adopt_locations();
@@ -215,6 +218,7 @@ Result<Move> PlacementManager::start_departure(const std::string& tenant, const 
 MoveReport PlacementManager::finish_departure(const std::string& tenant) {
   const std::scoped_lock lock(mutex_);
   const Departure& departure = departures_.at(tenant);
+  spare_deadline_ = Clock::now() + kSpareConnectionTimeout;
   MoveReport result{.shard = departure.placement.location.id.shard, .listen = departure.new_listen};
   // The server is stopping, and its record of the departure must outlast any later write.
   if (departure.is_recorded && !departure.has_left) return result;
@@ -306,6 +310,9 @@ std::string PlacementManager::format_records() const {
 }
 
 Result<> PlacementManager::record_departure(const Move& move) {
+  forwarding_.open_spare_connections(move.destination_address, control_.run_task([&](const Context& context) {
+    return context.tenants.find_tenant(move.tenant)->get_connection_counters().open_connections;
+  }));
   const std::scoped_lock lock(mutex_);
   Departure& departure = departures_.at(move.tenant);
   departure.placement.departure_id = move.id;

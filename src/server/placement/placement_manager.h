@@ -114,6 +114,7 @@ class PlacementManager final : public PlacementHost {
   std::map<std::string, TenantConfig> moving_tenants_;  // Those that have pages here, and no endpoint.
   std::map<std::string, TimePoint> partial_value_deadlines_;
   uint64_t adopted_digest_ = 0;  // Of the directory.
+  TimePoint spare_deadline_;
   TimePoint next_exchange_time_;
   TimePoint change_time_;  // Of that digest.
 
