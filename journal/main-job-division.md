@@ -35,3 +35,31 @@ The busy tenants are loaded by writes, and have 1% of updates. Some of those are
 
 Protecting the bytes of the unread writes, and not their LRU distance, would sell a busy tenant's read items by default. Its gain is at most the row without protection. It needs the cleaner to keep
 unread writes at any age and under any overload, where it now drops survivors. It would also sell sessions that have been read and are idle, which today's rule keeps as a side effect.
+
+## What is left without a protected item
+
+The optimum honours floors, so floors of 112 MiB on the busy tenants give a limit that sells nothing of theirs. All rows are for 4 servers, in thousands of reads.
+
+| | `second_wave` | `donor_surge` | `triple_load` |
+| --- | --- | --- | --- |
+| The optimum | 826 | 298 | 653 |
+| With those floors | 826 | 306 | 801 |
+| The market on real caches (simulated, 46988500) | 838 | 342 | 933 |
+| 400 machines, divided by 100 (measured, 50790213) | 859 | 386 | 1,230 |
+
+So of the excess of 88 in `donor_surge`, 8 are protection, 36 are the market and the caches, and 44 arise only on the real fleet. The division among equals is not the cause: the five storefronts end with 309 to 332 pages.
+They lack the pages that the others keep beside their items: a busy tenant holds 120, and a cold one 36 for a floor of 32.
+
+Five of the busy tenant's are empty, and by design. Three take a burst of protected writes until a recall returns pages, and two keep a page from moving back and forth. Selling them would gain about 4% of the job's reads (extrapolated).
+They stay, since they guard against lost items, and since they are 4% only of a tenant of 128 pages: in one of 34 GB they are nothing.
+
+## Sharing lenders
+
+Each tenant spread its pages over eight lenders of its own. It now prefers the idle pages of those that its server already uses, also for replicas, and keeps its own limit for each lender and rack.
+
+| `scarce_fleet.toml`, simulated | Lenders of the median surging server, at 20, 40 and 80 s | Thousands of reads |
+| --- | --- | --- |
+| Before | 11, 33, 36 | 581.8 |
+| After | 3, 12, 17 | 581.8 |
+
+The price is that one lender's crash now affects several tenants of a server, each by no more than before. The effect on latency and on the control thread was not measured, and needs real machines.

@@ -73,4 +73,15 @@ That borrower: 4 GiB local, 23.6 GiB borrowed from five lenders of 8 GiB, and 20
 After the first two, the item count was within 2 of the expected one, from samples under load, and no probe missed.
 
 The third misses the target of no loss. The lender of the second step had restarted a few seconds before, and had lent only 3,405 MiB at the end, while the other three were nearly full.
-The cause was not traced. The evidence also disagrees: the item count fell by the evictions, and 0.12% of the probe's gets missed or failed, but a later scan of every 499th loaded key hit 100.000%.
+The item count fell by the evictions, and 0.12% of the probe's gets missed or failed, but a later scan of every 499th loaded key hit 100.000%.
+
+### The cause of that loss
+
+A quarter of the size reproduced it: 1 GiB local, five lenders of 2 GiB and 27.5 million items. An eighth did not, in one run. Two runs evicted 55,886 and 17,217 items, with no refused request and no expired notice.
+A log of each eviction and of each return under notice showed the cause.
+
+The remote tier was 7 slots short of its reserve of 12, and 19 free local slots stood in for them. The cache reported the 19 as free, and the deficit as 0. So the market returned 14 noticed pages as not needed,
+which left it a margin of 5, and the cache evicted to restore its reserve. That reserve is 1/512 of the tier, so it exceeds the margin only above about 2.5 GiB of remote memory.
+The report now subtracts the deficit from the free local pages. Three further runs at a quarter of the size evicted nothing. The full size was not run again.
+
+Wrong guesses: that the restarted lender was slow while it populated its pool, or was avoided as congested. The restart had no part in it. The scan probably missed the loss since every earlier scan had read the same keys, and read items are evicted last.

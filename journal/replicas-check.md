@@ -39,12 +39,25 @@ Copying resumed 250 ms after each lag, and filled the link between the lags. Sim
 The last mean p99 has one seed with 864 ms; its median is 43 ms. Yielding after any load would also delay replicas on fast links. A lag that only replicas cause still counts for 250 ms, so a restoration keeps its rate.
 The cost is that a tenant whose uploads lag every few seconds gets no further replicas.
 
-## Promotions gathered the first copies at one lender (fixed below 64 servers)
+## Promotions gathered the first copies at one lender (fixed)
 
 One host got all the replicas that it could take, and a drain promoted them. After three drains of the busiest rack, one lender had 77 of 77 remote pages, against 22 with replicas off (measured).
 Now a host gets a quarter of the remote pages, and more only if no other can. In four such drains one lender had at most 41 of 77.
 
-At 1,000 simulated servers (`replica_surge.toml`, seeds 1, 4 and 5), that raised the peak of requests at one lender from 15, 19 and 40 to 44, 56 and 67. So large fleets keep the old rule, which is a known issue.
+At 1,000 simulated servers (`replica_surge.toml`, seeds 1, 4 and 5), that raised the peak of requests at one lender from 15, 19 and 40 to 44, 56 and 67. So large fleets first kept the old rule.
+
+That limit counted only a host's replicas, so each promotion made room for more. It now includes the host's first copies. Simulated, with 12 drains among 64 lenders, and seeds 1, 2, 4 and 5 at 1,000 servers:
+
+| A host's limit in a large fleet | Largest share at one lender | Peak of requests at one lender | Messages per server and second |
+| --- | --- | --- | --- |
+| None, with the former deferral of requests | 1.00 | 15, 49, 19, 40 | 10.5 |
+| None, with [the corrected one](scarce-idle-memory.md#deferred-requests-stalled-the-demo), as in all further rows | 1.00 | 26, 41, 39, 27 | 10.5 |
+| A quarter, of replicas | 0.72 | 29, 29, 70, 67 | 11.1 |
+| A quarter, of both copies | 0.25 | Not run | |
+| **Half, of both copies** | 0.50 | 23, 56, 14, 50 | 11.0 |
+| None, but a notice promotes only up to half, and copies the rest | 0.50 | Not run | |
+
+The last would not help after an immediate recall, which leaves nothing to copy. Four seeds cannot tell the chosen row's mean peak of 36 from the former 31.
 
 ## A paused holder delays a large sale (open)
 

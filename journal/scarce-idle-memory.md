@@ -121,5 +121,37 @@ beside 50 MiB of unread items. Of 19 runs with the rule, 18 stalled for all or p
 | First copies not spread | 1,910 |
 | No request deferred | 518 |
 
-Requests are now deferred only in fleets of 64 or more, like the other limits on herding. That avoids the stall in small fleets, and does not remove its cause.
-The guess, which is untested: the buyer plans at a fixed phase to its lenders' statements, so each is already outdated. The run on 400 machines had the rule, so it may have cost reads there.
+The first remedy deferred requests only in fleets of 64 or more. Its guess was wrong: that the buyer plans at a fixed phase to its lenders' statements, so that each is outdated.
+
+`memtide-sim run` reproduces the stall, and a log of each deferral showed the cause. **A candidate that is never asked still set the price limit.** Three lenders had one or two idle pages, which a refused buyer
+ignores. But their price was the lowest, so every live page was above the limit, also at the buyer's own server. Those lenders' own live pages were hidden too, since a supply with idle pages stated no price.
+A gossiped price that is too old to be asked for, and that no renewal restates, hid other pages in the same way.
+
+Now such a supply also states the price of its next page, and a buyer that ignores the idle pages uses that one. An outdated live offer of a new lender is no candidate. The gate is deleted.
+
+| Simulated, one seed | The demo's reads, thousands | `scarce_fleet.toml`: refused from `donor_surge` on | Its reads |
+| --- | --- | --- | --- |
+| No request deferred | 30.5 | | |
+| The former rule, at any size | 54.6 | 10 of 60 | 581.7 |
+| With the price of the next page | 30.5 | 33 of 171 | 581.8 |
+| And shared lenders. Outdated offers of new lenders are all asked. | 30.5 | 85 of 234 | 581.4 |
+| They are all ignored | | 33 of 161 | 581.7 |
+| **Idle ones are asked, and live ones ignored** | | 41 of 166, 25% | 581.8 |
+
+Ignoring idle offers would buy live pages beside idle ones. On real processes the demo reads 0.115 of static memcached (one run). The stall cost the scarce fleet no reads, so it probably cost none on 400 machines.
+
+## The five workloads again
+
+Measured at 46988500, all five at once on a loaded machine. The first row is the earlier measurement.
+
+| Thousands of reads | `uneven_shortage` | `no_idle_memory` | `near_fit` | `cliff` | `batch_and_sale` |
+| --- | --- | --- | --- | --- | --- |
+| 898d004, one run | 258 | 230 | 68 | 180 | 187 |
+| Three runs | 256, 257, 259 | 226, 225, 225 | 73, 74, 73 | 196, 201, 206 | 220, 222, 217 |
+| Unread writes are not protected | 256, 255 | 222, 223 | 67, 68 | 198, 230 | 212, 208 |
+| Nor are fills | | | 70 | 196 | 203 |
+
+- The first two are within the target of 2%.
+- **`near_fit` pays its 8% for the protection of unread writes,** which are 30% of one group's requests. That corrects the earlier finding that no protection explains it.
+- **`batch_and_sale` pays about 4% for that protection,** and more is unexplained. It depends on the load: four runs beside two others read 195 to 208. The market before the correction read 203 to 215 in the same runs.
+- **No protection explains the 11% of `cliff`** on real processes, although it does on exact LRU caches. Its runs differ by more than that, and the cause was not found.
