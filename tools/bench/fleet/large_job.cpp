@@ -27,8 +27,8 @@ phase = [
   { name = "donor_surge", duration = "15s" },
   { name = "load_2x", duration = "10s" },
   { name = "load_3x", duration = "10s" },
-  { name = "load_4x", duration = "10s" },
   { name = "load_6x", duration = "10s" },
+  { name = "load_10x", duration = "10s" },
   { name = "recovery", duration = "15s" },
 ]
 )";
@@ -48,8 +48,8 @@ connections = 4
 phase.warmup = { rate = 600, working_set = "12MiB" }
 phase.load_2x.rate = 15_000
 phase.load_3x.rate = 22_500
-phase.load_4x.rate = 30_000
 phase.load_6x.rate = 45_000
+phase.load_10x.rate = 75_000
 )";
 
 constexpr std::string_view kBusy = R"(rate = 600
