@@ -235,7 +235,7 @@ CacheUsage SpaceAccountant::get_usage(const SpaceSnapshot& snapshot) const {
       .local_pages = snapshot.log.page_count,
       .remote_pages = remote.page_count,
       .index_pages = count_pages(metadata_count + geometry.slots_per_page - 1),
-      .free_local_pages = 
+      .free_local_pages =
           count_pages(snapshot.local_surplus + snapshot.release_count + std::min<int64_t>(remote_surplus, 0)),
       .free_remote_pages = count_pages(remote_surplus),
       .min_local_pages = get_min_tenant_pages(store_.get_options().size_pages),

@@ -13,8 +13,8 @@
 
 #include "cluster/core/policy.h"
 #include "cluster/tracker/tracker.h"
+#include "tools/sim/faults/cache/model_cache.h"
 #include "tools/sim/faults/event_queue.h"
-#include "tools/sim/faults/model_cache.h"
 
 namespace memtide::sim {
 

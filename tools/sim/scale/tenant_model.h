@@ -9,7 +9,7 @@
 
 #include "cluster/core/effects.h"
 #include "market/curve/tenant_report.h"
-#include "tools/sim/faults/model_replicas.h"
+#include "tools/sim/faults/cache/model_replicas.h"
 #include "tools/sim/scale/run_result.h"
 #include "tools/sim/scale/scenario.h"
 

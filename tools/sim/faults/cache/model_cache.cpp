@@ -1,4 +1,4 @@
-#include "tools/sim/faults/model_cache.h"
+#include "tools/sim/faults/cache/model_cache.h"
 
 #include <algorithm>
 #include <numeric>

@@ -1,4 +1,4 @@
-#include "tools/sim/faults/model_replicas.h"
+#include "tools/sim/faults/cache/model_replicas.h"
 
 #include <absl/container/flat_hash_set.h>
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/core/effects.h"
-#include "tools/sim/faults/model_replicas.h"
+#include "tools/sim/faults/cache/model_replicas.h"
 #include "tools/sim/faults/random.h"
 
 namespace memtide::sim {
