@@ -17,12 +17,19 @@ def store_items(server, prefix, count):
     return items
 
 
-def assert_items_are_kept(first_home, home, items):
-    """Only a write that outruns the link may evict, and that is counted. A move's loss would not be."""
+def wait_for_items(first_home, home, items):
+    """Only a write that outruns the link may evict, and that is counted. A move's loss would not be.
+
+    After a stall of the lender, its borrower sheds gets for a while.
+    """
     client = first_home.connect("shop")
-    hits = {key: value for key in items if (value := client.get(key)) is not None}
-    assert all(value == items[key] for key, value in hits.items())
-    assert len(hits) + home.get_tenant_status("shop")["evicted_items"] >= len(items)
+
+    def has_all_items():
+        hits = {key: value for key in items if (value := client.get(key)) is not None}
+        assert all(value == items[key] for key, value in hits.items())
+        return len(hits) + home.get_tenant_status("shop")["evicted_items"] >= len(items)
+
+    wait_until(has_all_items, f"the items on {home.name}")
 
 
 def list_borrowed_pages(server):
@@ -41,13 +48,13 @@ def test_borrowed_pages_and_the_reservation_stay_through_moves_also_to_the_lende
     move_tenant("shop", first, second)
     assert list_borrowed_pages(second) >= pages
     assert second.get_tenant_status("shop")["reserved_pages"] == 32
-    assert_items_are_kept(first, second, items)
+    wait_for_items(first, second, items)
     assert second.get_metric("tenant_remote_hits_total", "shop") > 0
     # The further uploads go to pages that have had another server's writes.
     for source, destination in [(second, lender), (lender, first)]:
         items |= store_items(first, source.name, 500)
         move_tenant("shop", source, destination)
-        assert_items_are_kept(first, destination, items)
+        wait_for_items(first, destination, items)
     wait_until(lambda: is_ownership_exact(server.get_ledger() for server in fleet.servers), "exact ownership")
     fleet.wait_until_exact()
 
@@ -63,7 +70,7 @@ def test_a_tenant_with_more_local_pages_than_its_size_arrives_whole(fleet):
     move_tenant("shop", source, destination)
     wait_until(lambda: destination.get_status()["total_pages"] == 64 + 8, "the destination's configured pool")
     assert destination.get_tenant_status("shop")["evicted_items"] == 0
-    assert_items_are_kept(source, destination, items)
+    wait_for_items(source, destination, items)
 
 
 def test_moves_under_load_lose_no_item_and_no_reply(fleet):
