@@ -16,7 +16,7 @@ A shard is a tenant's name and a shard name, by default that of its first server
 | Does that source forward? | No, it refuses connections | Any holder of the cluster key could then announce a move and receive a tenant's clients. |
 
 Each shard has a secret that only its homes know. It signs locations and admits forwarded connections, since a forwarder names the client's address and login.
-A review found one more path: announce a move, then move the shard "back" with a new secret. So a server with an operator key receives tenants only from servers with that key.
+That leaves one path: announce a move, then move the shard "back" with a new secret. So a server with an operator key receives tenants only from servers with that key.
 
 ## Forwarding
 

@@ -231,6 +231,7 @@ MoveReport PlacementManager::finish_departure(const std::string& tenant) {
 std::vector<Move> PlacementManager::list_undecided_arrivals() {
   const std::scoped_lock lock(mutex_);
   std::vector<Move> moves;
+  moves.reserve(records_.arrivals.size());
   for (const auto& [tenant, arrival] : records_.arrivals) moves.push_back(arrival.move);
   return moves;
 }
