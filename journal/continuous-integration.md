@@ -29,7 +29,7 @@ The largest compiler process had 649 MiB, which set the allowance of 1 GiB for e
 | The fault tests first | Avoids a long tail, but 17 racing fleets would need 80 cores with TSan | Replaced: they are mixed with the first 60% of the others, in a fixed order |
 | The two longest process tests first | Not measured by itself. With TSan they take 208 and 225 s of a suite of 310 s. | Taken |
 | No TSan for seven named suites with one thread | Single tests of `CapacityTest` took up to 68 s under load | Replaced by the next: the list missed most such tests, and had the upgrade tests of the model, which do start threads |
-| No TSan for any test that took 0.1 s in another build of the same run and started no thread or process | About 400 tests, with 2,400 of the 4,200 s that TSan's unit tests took in one run | Taken. `__libc_single_threaded` tells. Shorter tests still run, for the check of lock order. |
+| No TSan for any test that took 0.1 s in another build of the same run and started no thread or process | About 400 tests, with 2,400 of the 4,200 s that TSan's unit tests took in one run | Taken. `__libc_single_threaded` tells. Shorter tests and each test's first seed still run, for the check of lock order; the gain was measured without those seeds. |
 | Two seeds of `memtide-sim search` under TSan instead of 20 | 83 s, where 20 seeds exceeded 600 s, both under heavy load | Taken. Each seed has one thread, and ASan runs the 20. |
 | CTest gets the release build's durations for the other builds, and starts the longest tests first | Not measured. ASan's unit tests took 144 s, of which 102 were their sum divided by 32. | Taken |
 | Another container than `absl::btree_map` for the order of segments | Its iteration and ASan's stack frames took about 40% of two long tests under ASan, by `perf` | Not tried |
@@ -79,6 +79,7 @@ The same pauses showed that each upgrade closed a descriptor twice: 4 of 8 runs 
 | `SilentLenderTimesOutAndRecovers` | A probe can end the suspicion before the overdue read is answered, and until then gets miss, as documented | Waits up to 10 s for the hit, and requires no further event | The connection stays overdue. A first version without that bound passed, after the idle timeout of 20 s. |
 | Waits for a count of requests, with TSan | Each is a hidden bound on throughput. One test took 20 s at a load average of 80, and timed out after 180 s at 200. | With a sanitizer, the default timeout is multiplied by the ratio of runnable to running time of the test's processes, which is 1 on an idle machine. The release build and explicit timeouts count real time. | |
 | `test_drain_of_the_only_lender_*` | It divided by the remote share of one 100 ms interval. Another thread polls the servers' counts, and under load 17 of 1,374 intervals had no poll. | The window also waits for the servers' counts. The bounds are the same. | Not run |
+| `RetryFollowsTheWriteOfAConnectionThatClosesInTransit` | It failed on any machine that had been up for 4 hours. A worker's first load sample is divided by the uptime, and the test's sample of 1 h had to exceed a load of 0.25. | An empty sample comes first. 750 of 750 runs passed, with uptimes of minutes, hours and a year. | |
 | The history checker | It let `md I` remove an item in any outage, which needs 32,768 marked items | That transition is deleted | |
 
 A reviewer (a model) that did not write these replacements has read and accepted them. It also read these changes, which replicas, the shared pool and the loaders' rule required. None changes a bound.

@@ -117,6 +117,7 @@ TEST_F(ConnectionMoveTest, PipelineThatNeverDrainsMovesAndExecutesEachRequestOnc
 // A connection does not move before its first request, so the retry runs on worker 0.
 TEST_F(ConnectionMoveTest, RetryFollowsTheWriteOfAConnectionThatClosesInTransit) {
   load_thread_ = {};
+  overload_worker(1, 0s);  // A first sample is spread over the whole uptime of the machine.
   overload_worker(1, 1h);
   const TcpClient current(port_);
   const TcpClient late(port_);

@@ -23,7 +23,8 @@ constexpr bool kHasThreadSanitizer = true;
 constexpr bool kHasThreadSanitizer = false;
 #endif
 
-// Shorter tests still run, since ThreadSanitizer also checks the order of one thread's locks.
+// ThreadSanitizer also checks the order of one thread's locks. So it still runs the shorter tests, and the
+// first parameter of each test.
 constexpr std::clock_t kMinCpuTime = CLOCKS_PER_SEC / 10;
 
 bool has_reaped_child_process() {
@@ -42,7 +43,7 @@ int main(int argc, char** argv) {
   std::ranges::replace(test_name, '/', '.');
   const std::filesystem::path marker_path =
       directory / std::filesystem::path(argv[0]).filename().concat("." + test_name);
-  if (kHasThreadSanitizer && std::filesystem::exists(marker_path)) {
+  if (kHasThreadSanitizer && !test_name.ends_with(".0") && std::filesystem::exists(marker_path)) {
     std::cout << "[  SKIPPED ] Another build has run this test on one thread.\n";  // CTest matches it.
     return 0;
   }
