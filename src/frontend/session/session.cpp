@@ -50,7 +50,7 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   const size_t input_bytes = input.size();
   do {
     process_group(call);
-    if (call.progress.state == State::kYielded) call.check_deadline();
+    call.check_deadline();
   } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
   if (access_state_.get_lender_wait_time() - lender_wait_time >= queue.read_timeout)
     backlog_monitor_.record_outage();
@@ -301,8 +301,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
     }
     encode_reply(requests[index++], operation, result, call.unix_now, call.output);
     // Reading the clock costs 3% of a small write, so a few of those can follow the deadline.
-    if ((index % kOperationsPerDeadlineCheck == 1 && index < operations.size()) ||
-        result.item.get_value_bytes() >= kKiB)
+    if (index % kOperationsPerDeadlineCheck == 1 || result.item.get_value_bytes() >= kKiB)
       call.check_deadline();
     if (result.item.chain != nullptr) download_ = ValueDownload::start_chain(call, result.item);
   }
@@ -457,7 +456,7 @@ size_t Session::execute_plain_gets(Call& call, CacheAccess& access, size_t index
         {batch.get_requests().subspan(index, count), operations.first(count), results.first(count)},
         call.unix_now, call.output);
     index += count;
-    if (count > 0 && index < end_index) call.check_deadline();
+    if (count > 0) call.check_deadline();
   } while (count == results.size() && index < end_index && call.has_budget());
   return index;
 }
