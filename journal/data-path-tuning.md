@@ -384,3 +384,72 @@ the profile; so a turn can pass its deadline by seven small requests.
 
 What stands in the way of 3 times Valkey on multi-gets: a server that stores nothing reaches 3.5 to 3.6, which leaves 70 ns a key for the store. Two thirds of our time is in the kernel, and
 half of the rest waits at two prefetches, which I read as nested page walks. Not tried: GCC zeroes `OperationOptions` and `Arguments` with `rep stos`, which is 2% of a pipelined `incr`.
+
+## Sixth pass
+
+"EPYC" is an idle VM of 32 cores, and "Xeon" 8 CPUs of a loaded one. All figures are measured on real processes, in alternating runs. Single runs differ by 20% or more on both.
+
+| Change, by itself | Keys per CPU second | Kept |
+| --- | --- | --- |
+| No `rep stos` for `Arguments`, `OperationOptions` and `Decision`; no wide copy of a `Lookup` or `ValueView` after narrow stores; `from_chars` for a plain counter | `incr`: 1.08 (1.01-1.37) on EPYC, 1.13 on Xeon. Uniform sets: 0.95 (0.77-1.10), and 1.16. | Yes |
+| [Overwrites in place](in-place-writes.md) | `incr`: 1.18 | Yes |
+| No clock reading after a call's last request | Unpipelined gets 100k (95-104) against 98k (88-103) | No |
+| No close set and no rounds (unsafe: an upper bound) | Short connections: 28k (23-31) against 26k (22-29) | No |
+| Also `TCP_NODELAY` inherited from the listener, and no keepalive | 27k (24-30) | No |
+
+### The targets, and what stands in the way
+
+At 0d6ae28f on EPYC, against the better of memcached 1.6.47 and Valkey 9.1, three runs. "Null" is the server that stores nothing, in the same runs. The profiles are from Xeon.
+
+| Case | Target | Result | Null | Obstacle |
+| --- | --- | --- | --- | --- |
+| Multi-get of 32 | 3 | 1.87 (1.74-1.94) | 3.34 | The target leaves 40 ns a key for the store. It takes 264. Prefetching and the lookups, which mostly wait for memory, are 21% of the profile, and encoding with its one copy 4%. |
+| 16 sets, uniform | 3 | 2.65 (1.82-3.07) | 6.8 | A flat profile: a third is in the kernel, 14% in the cleaner, and no function above 4%. |
+| 16 sets, Zipf | 2 | 1.28 (1.11-1.65) | 5.0 | The cleaner takes 56% in the steady state. See below. |
+| 16 `incr` | 1.3 | 1.13 (0.98-1.62) | 1.9 | The cache lines of the four locks and records move between the two workers: about 13% of the profile. Against memcached on Xeon it is 1.30 (1.21-1.57). |
+| Unpipelined get; set; mix | 1.15 | 1.04; 1.22; 0.91 | 1.28; 1.49; 1.23 | 76% is in the kernel, with the two calls that the null server makes. 6% waits for the bucket and the record, in turn. Another series had 1.01 for sets. |
+| Connect, get, set, close | 0.95 | 0.87 (0.76-0.93) | 1.30 | `send`, `close`, `recvmsg` and `accept4` take 58%. The acceptor thread takes 17%, of which 11 points would go with accepting on the workers. That needs a `Listener` that workers share, with rounds and holds, and was not built. |
+| 5,000 connections | 0.95 | 0.83 (0.80-1.08) | 1.49 | Equal to memcached. Valkey, with one thread, is cheaper. Not profiled. |
+| 4 KB: get; set | 0.95 | 0.94; 0.87 | 1.10; 1.40 | Not profiled. Compressible: 0.97 and 0.78. Sets are 0.95 and 0.91 of memcached. |
+| Compressible 100 B: get; set | 0.95 | 1.03; 0.95 | | |
+
+**A tenth of the peak load.** CPU as a share of memcached's with the same threads, in three runs. The p99 was 0.91 to 1.01 of memcached's.
+
+| Threads, gets/s | memtide | Null |
+| --- | --- | --- |
+| 2; 16,000 | 0.82 to 0.95 | 0.81 to 0.85 |
+| 4; 30,000 | 0.76 to 0.87 | 0.76 to 0.83 |
+| 8; 56,000 | 0.79 to 0.91 | 0.80 to 0.81 |
+
+A server that stores nothing misses the target of 0.7 as well. On Xeon, a wakeup served 1.5 gets. More would need a delay before each poll, and the limit on the p99 leaves about one interval between arrivals for it.
+
+**Zipf sets on 8 workers.** Saturating sets of 50 million keys, in a tenant of 1 GiB, on as many CPUs as workers (EPYC, three runs):
+
+| Workers | Thousand sets/s | At 81ed5efb | Cores: workers, maintenance |
+| --- | --- | --- | --- |
+| 1 | 386 (368-395) | 336 (299-360) | 0.6, 0.4 |
+| 2 | 465 (445-737) | 390 (340-570) | 0.7, 0.9 |
+| 8 | 624 (606-1,740) | 607 (602-1,293) | 1.1, 2.8 |
+
+That is an efficiency of 20% against one worker and 34% against two, where [an earlier run](space-planner-and-jobs.md) had 69%. The workers are mostly idle: they wait for the cleaner.
+`CleaningBudget` accepts a compaction that frees as little as the share of written bytes that is evicted. By the distribution, about 12% of these sets are of absent keys, so a cleaning may copy seven bytes for each that it frees.
+On Xeon, with 18% evicted and a shorter warm-up, 6 workers stored 2.6 million sets/s and maintenance took 21%. A higher minimum yield would trade hits for speed, and was not tried. Nor was a survivor head for each job: the jobs share
+theirs, and `Log::try_reserve` is a tenth of the cleaner's profile.
+
+**Keys and values as a share of RSS**, with the memfd, in one run on each VM: 74.0% and 74.3% at 50 B, 87.1% and 87.9% at 200 B, and 94.4% and 93.9% at 1 KB. The targets are 76%, 88% and 95%.
+A header of 10 bytes, an entry of 12, and the 20 to 24 MiB above the pool bound them at 76.6%, 89.4% and 95.9%. The rest is free slots, open segments and the index's headroom: 2% of a full tenant of 60 B values.
+
+### The other lines of the issue
+
+On Xeon, one run each, before the rebase onto 81ed5efb.
+
+| Check | Result |
+| --- | --- |
+| A neighbor's p50 / p99 in ms beside multi-gets; also sets; also 200 KB of JSON | 0.11 / 0.26; 0.10 / 2.20; 0.12 / 1.66. With a memcached of its own: 0.08 / 1.07; 0.08 / 2.82; 0.08 / 1.92. |
+| `touch` of 31 KB; of a borrowed 7 KB | 7.2 us against 6.2 with an unchanged expiry; 9.7 against 6.7, and 587 B uploaded |
+| 8,000 appends | 0.12 s of CPU, against memcached's 0.13 |
+| A hot compressible value of 200 KB | 54 us for each get, against 51 without compression |
+| Two proxies that write the same keys | A p95 of 0.38 ms |
+| Eight busy connections after half of 2,000 have closed | 52% on the busier of two workers |
+| Seven patterns of plain use; an urgent byte | No key missing; both replies |
+| The 17 scripts of W2, W6, W7, R1, L1, L13 and L14 | 15 held beside compilers. One of W6 timed out in its setup, and one of L13 hung without output, [as it has before](item-retention-check.md). Both held alone. |

@@ -10,7 +10,7 @@ The check used release processes on loopback, on a busy machine, and started fro
 | A server started with stderr closed crashed with SIGSEGV at its first writes | The pool's memfd got descriptor 2, so log lines overwrote the pool. It needs no upgrade, only the memfd that upgrades have introduced. | Fixed: `serve` opens `/dev/null` for each closed standard descriptor |
 | After a failure past the commit, the command said `the server does not answer`, and not the runbook's `started empty` | It asked for the status once, while the second `execve` had closed the admin port. Its test accepted either text. | Fixed: it retries for up to 10 s |
 | `uptime` became 0 while `cmd_get` and the items continued, which monitoring takes for a restart | The tenant's start time was not saved | Fixed |
-| A pipelined loader that waits for the server prevents an upgrade | See below | Open: `ADelayedLoaderDoesNotPreventTheHandover` |
+| A pipelined loader that waits for the server prevents an upgrade | See below | Fixed: registered writes are saved |
 
 ## The loader
 
@@ -22,11 +22,18 @@ A connection with registered writes cannot be saved, so the hold waits for it. B
 | 3 connections, compressible JSON, 32 MiB without lenders | Refused after 10 s, 3 times of 3 |
 | The same with random bytes | Upgraded 3 times of 3, with pauses of 36 to 63 ms |
 
-The old program keeps serving. Neither of these was built:
+The old program kept serving. Neither of the first two ideas was built:
 
 - Stopping the read-ahead in the hold. Megabytes are registered already, which take longer than 100 ms. Stopping it earlier would let a retry overtake an abandoned write.
 - Saving a connection whose registered writes are not superseded and share no key with another connection, and registering its input before the new program's first round.
-  This looks right, but it changes the code that prevents old values, so it needs a history test with loaders first.
+  This looks right, but it changes the code that prevents old values, so it needs a history test with loaders first. Loaders with common keys would also still be refused.
+
+Instead, an upgrade saves each connection's part of `PendingWrites` whole: ranks, flags, and which writes are superseded. The new program so has the same table, and no new rule of order.
+The hold waits only for an active round, which may have registered a retry and not yet its abandoned write, and for TLS connections, which cannot be saved. An earlier program must not skip these
+fields, so the format has version 2. A move still drains the table, since forwarded connections arrive one by one, under another clock.
+
+`test_a_loader_that_waits_for_its_link_prevents_no_upgrade` upgrades three times beside a loader at 4 MiB/s and the history checker with abandoned writes. The earlier program is refused in it.
+The pauses of one run, beside compilers, were 68 to 110 ms.
 
 ## Promises that held
 
