@@ -163,6 +163,7 @@ TEST(ConcurrentOverwriteTest, NoValueIsTornOrOldAndNoIncrementIsLost) {
       }
     });
     std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
     for (uint32_t index = 0; index < kThreadCount; ++index) threads.emplace_back(run_client, index);
   }
   EXPECT_GE(increment_count, kThreadCount * kStepCount);
