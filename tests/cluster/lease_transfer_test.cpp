@@ -190,16 +190,17 @@ TEST_F(LeaseTransferTest, ASilentLendersPagesAreDroppedAfterTheTimeoutAndNotLeak
   expect_exact_ownership();
 }
 
-TEST_F(LeaseTransferTest, TheDestinationDoesNotWaitForAnUnreachableLender) {
+TEST_F(LeaseTransferTest, AnUnreachableLenderThatAnswersWithinTheTimeoutLosesNoPage) {
   fleet.get_process(kLender)->set_paused(true);
   run_step(kSource, [&](Tracker& tracker, TimePoint now) {
     tracker.on_lender_event(get_incarnation(kLender), LenderEvent::kUnreachable, now);
   });
   move_tenant();
-  EXPECT_EQ(fleet.get_process(kDestination)->get_adopted_page_count(), kPageCount);  // The replicas.
+  run_for(kClaimTimeout / 4);
   fleet.get_process(kLender)->set_paused(false);
-  run_for(1s);
-  EXPECT_EQ(get_status(kLender).lent_pages, 0);
+  run_for(kClaimTimeout);
+  EXPECT_EQ(count_pages(), kPageCount);
+  expect_exact_ownership();
 }
 
 TEST_F(LeaseTransferTest, PagesThatAreRecalledOrGrantedAtTheCommitAreNotTransferred) {

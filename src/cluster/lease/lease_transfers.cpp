@@ -23,14 +23,8 @@ std::string LeaseTransfers::commit_transfer(TenantId tenant) {
   ticket.set_source(context_.node.incarnation);
   *ticket.mutable_authorization() = context_.transfer_authorizations.at(tenant);
   for (auto& [lender, session] : borrowing_.get_sessions()) {
-    if (!session.get_holdings().contains(tenant) && !session.get_replicas().contains(tenant)) continue;
-    wire::TransferTicket::Lease lease = session.detach_pages(tenant);
-    // Nobody serves the tenant while the destination waits for an answer.
-    if (session.is_reachable()) {
-      *ticket.add_leases() = std::move(lease);
-    } else {
-      session.return_transit_pages(tenant);
-    }
+    if (session.get_holdings().contains(tenant) || session.get_replicas().contains(tenant))
+      *ticket.add_leases() = session.detach_pages(tenant);
   }
   context_.transferring_tenants.insert(tenant);
   commit_deadlines_[tenant] = context_.now + get_lease_validity(context_.lease_term);
