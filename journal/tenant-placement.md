@@ -60,6 +60,7 @@ After a move back, a connection went from A through B to A. Its writes could the
 | **Half-close the loop, and take the session and the input from its other end** | Each connection lists its relays |
 
 That first timed out after 5 s: B's old endpoint kept a duplicate of each descriptor until the move was confirmed, so no close reached A.
+Then a client hung once in 240 interrupted moves. A server that dies in the loop closes its connections too, so A could continue a stream with a hole. Now a marker must come back in both directions.
 
 A retry at the new address does not pass the forwarder. Only a lone `set` is covered: the forwarder reports how long it has held the request, and the new home invalidates the key (10 of 10 trials with a paused forwarder).
 

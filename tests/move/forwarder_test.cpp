@@ -121,19 +121,29 @@ TEST_F(ForwarderTest, AHalfClosedClientThatDoesNotReadDelaysNobody) {
   EXPECT_EQ(receive_text(other.home, 3), "get");
 }
 
-TEST_F(ForwarderTest, AReclaimedRelayKeepsItsClientAndTheRepliesInFlight) {
+TEST_F(ForwarderTest, AReclaimedClientContinuesOnlyIfNoByteOfItsLoopIsMissing) {
   Connection& connection = add_connection("get");
   ASSERT_EQ(receive_text(connection.home, 3), "get");
-  const std::jthread home([&] {
-    EXPECT_EQ(receive_text(connection.home, 1), "");
-    send_text(connection.client, "later");
-    send_text(connection.home, "END");
-    connection.home = UniqueDescriptor();
-  });
-  const std::vector<SavedRelay> relays = forwarder_->reclaim_relays(std::chrono::minutes(1));
-  ASSERT_EQ(relays.size(), 1);
-  EXPECT_EQ(relays.front().client.output, "END");
-  EXPECT_EQ(receive_text(UniqueDescriptor(relays.front().client.descriptor), 5), "later");
+  forwarder_->start_reclaim();
+  const std::string marker = receive_text(connection.home, 100);
+  send_text(connection.client, "later");
+  send_text(connection.home, "END" + marker);
+  connection.home = UniqueDescriptor();
+  const std::vector<ReclaimedClient> clients = forwarder_->finish_reclaim(std::chrono::minutes(1));
+  ASSERT_EQ(clients.size(), 1);
+  EXPECT_EQ(receive_text(UniqueDescriptor(clients.front().relay.client.descriptor), 5), "later");
+
+  const auto splice = [&](std::optional<ForwardedClient> returned, size_t lost_reply_bytes = 0) {
+    ReclaimedClient client = clients.front();
+    client.relay.client.output.resize(client.relay.client.output.size() - lost_reply_bytes);
+    client.splice_upstream(std::move(returned));
+    return client.relay.client;
+  };
+  const SavedConnection complete = splice(ForwardedClient{.input = "set" + marker});
+  EXPECT_EQ(std::tie(complete.is_closing, complete.input, complete.output), std::tuple(false, "set", "END"));
+  EXPECT_TRUE(splice(ForwardedClient{.input = "se"}).is_closing);
+  EXPECT_TRUE(splice(ForwardedClient{.input = "set" + marker}, 1).is_closing);
+  EXPECT_TRUE(splice(std::nullopt).is_closing);
 }
 
 TEST_F(ForwarderTest, AClientThatDoesNotReadHoldsNoMemory) {

@@ -63,13 +63,16 @@ void Forwarder::start_forwarding(const TenantConfig& config, const ListeningSock
   asio::post(loop_.get_context(), asio::use_future(apply)).get();
 }
 
-std::vector<SavedRelay> Forwarder::reclaim_relays(Duration timeout) {
+void Forwarder::start_reclaim() {
   {
     const std::unique_ptr<ThreadPause> pause = pause_thread();
     reclaimed_.emplace();
     for (const auto& [id, entry] : entries_) runnable_ids_.insert(id);
   }
   start_forwarding({}, {}, {});
+}
+
+std::vector<ReclaimedClient> Forwarder::finish_reclaim(Duration timeout) {
   for (const TimePoint deadline = Clock::now() + timeout; open_count_ > 0 && Clock::now() < deadline;)
     std::this_thread::sleep_for(kReclaimPollInterval);
   loop_.stop();
@@ -240,10 +243,9 @@ void Forwarder::run_relay(uint64_t id, Entry& entry) {
 }
 
 void Forwarder::reclaim_relay(uint64_t id, Relay& relay) {
-  if (!relay.drain_upstream(scratch_)) return;
-  SavedRelay saved = relay.save_state().value_or(SavedRelay());
-  saved.client.descriptor = fcntl(relay.get_client_descriptor(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
-  if (saved.client.descriptor >= 0) reclaimed_->push_back(std::move(saved));
+  std::optional<ReclaimedClient> client = relay.drain_upstream(scratch_);
+  if (!client) return;
+  reclaimed_->push_back(std::move(*client));
   remove_relay(id);
 }
 

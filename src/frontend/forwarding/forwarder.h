@@ -55,9 +55,11 @@ class Forwarder {
   // those.
   bool has_partial_requests() const { return partial_request_count_ > 0; }
 
-  // For a tenant that has returned: stops accepting, and returns the relays that finish Relay::drain_upstream
-  // within `timeout`. The caller owns their clients' descriptors, and can then only destroy the forwarder.
-  std::vector<SavedRelay> reclaim_relays(Duration timeout);
+  // For a tenant that has returned: stops accepting, and runs Relay::drain_upstream from now on.
+  void start_reclaim();
+  // Returns the clients that finish that within `timeout`. The caller owns their descriptors, and can then
+  // only destroy the forwarder.
+  std::vector<ReclaimedClient> finish_reclaim(Duration timeout);
 
   [[nodiscard]] std::unique_ptr<ThreadPause> pause_thread();
   // Requires that pause.
@@ -103,7 +105,7 @@ class Forwarder {
   uint64_t next_close_number_ = 1;
   uint64_t timed_close_number_ = 0;
   bool is_pass_scheduled_ = false;
-  std::optional<std::vector<SavedRelay>> reclaimed_;  // From reclaim_relays on.
+  std::optional<std::vector<ReclaimedClient>> reclaimed_;  // From start_reclaim on.
   std::vector<char> scratch_;
   std::atomic<uint64_t> partial_request_count_{0};
   std::atomic<uint64_t> open_count_{0};

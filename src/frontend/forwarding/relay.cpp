@@ -48,16 +48,39 @@ bool send_saved_bytes(int descriptor, std::string& bytes) {
   return sent_bytes.has_value();
 }
 
+bool remove_suffix(std::string& text, std::string_view suffix) {
+  if (!text.ends_with(suffix)) return false;
+  text.resize(text.size() - suffix.size());
+  return true;
+}
+
 }  // namespace
+
+std::string make_end_marker(uint64_t hop) { return fmt::format("memtide end {:016x}", hop); }
+
+void ReclaimedClient::splice_upstream(std::optional<ForwardedClient> returned) {
+  SavedConnection& client = relay.client;
+  client.arrival_time = client.activity_time = Clock::now();
+  if (relay.upstream_descriptor < 0) return;
+  const std::string marker = make_end_marker(relay.hop);
+  if (!returned) {  // Its replies are a prefix of the right ones.
+    client.is_closing = true;
+  } else if (!remove_suffix(client.output, marker) ||
+             (has_request_marker && !remove_suffix(returned->input, marker))) {
+    client.is_closing = true;
+    client.output.clear();  // It may end with a part of the marker.
+  } else {
+    client.session = returned->session;
+    client.input.insert(0, returned->input);
+  }
+}
 
 Relay::Relay(SavedRelay saved)
     : saved_(std::move(saved)), client_(saved_.client.descriptor), upstream_(saved_.upstream_descriptor) {}
 
-// The close of another relay may mean that the tenant has returned there, and needs the session.
 bool Relay::needs_connect() const {
   return !is_connected() && !is_connecting_ && !saved_.client.is_closing &&
-         (has_selected_bytes() || saved_.client.session.is_within_request() ||
-          (selects_end_ && follows_other_relay()));
+         (has_selected_bytes() || saved_.client.session.is_within_request());
 }
 
 // A session within a request refers to its input. Other input follows as ordinary requests, in their order.
@@ -131,15 +154,22 @@ bool Relay::send_replies(std::span<char> scratch) {
 }
 
 // No home executes the connection's requests meanwhile, so the replies are those that the sockets hold.
-bool Relay::drain_upstream(std::span<char> scratch) {
-  if (!is_connected()) return !is_connecting_;
-  if (!std::exchange(has_sent_end_, true)) shutdown(upstream_.get(), SHUT_WR);
-  while (const std::optional<std::string_view> bytes = peek_bytes(upstream_.get(), scratch)) {
-    if (bytes->empty()) return false;
+std::optional<ReclaimedClient> Relay::drain_upstream(std::span<char> scratch) {
+  if (is_connecting_) return std::nullopt;
+  if (is_connected() && !has_sent_end_) {
+    if (!unsent_marker_) unsent_marker_ = make_end_marker(saved_.hop);
+    send_saved_bytes(upstream_.get(), *unsent_marker_);
+    has_sent_end_ = unsent_marker_->empty();
+    if (has_sent_end_) shutdown(upstream_.get(), SHUT_WR);
+  }
+  while (const auto bytes = is_connected() ? peek_bytes(upstream_.get(), scratch) : std::nullopt) {
+    if (bytes->empty()) return std::nullopt;
     saved_.client.output += *bytes;
     discard_bytes(upstream_.get(), scratch, bytes->size());
   }
-  return true;
+  saved_.upstream_descriptor = upstream_.get();
+  client_.release();
+  return ReclaimedClient{std::move(saved_), unsent_marker_.has_value()};
 }
 
 bool Relay::has_ended() const {

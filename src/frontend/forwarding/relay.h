@@ -16,6 +16,20 @@
 
 namespace memtide {
 
+// Ends the requests and the replies of a relay that is reclaimed. A server that crashes also closes its
+// connections, so only this shows that no byte is missing.
+std::string make_end_marker(uint64_t hop);
+
+// A client whose tenant has returned.
+struct ReclaimedClient {
+  // Continues with the session and the input that have come back from the upstream connection, if any. The
+  // connection is closing unless all of its requests and replies have.
+  void splice_upstream(std::optional<ForwardedClient> returned);
+
+  SavedRelay relay;
+  bool has_request_marker = false;  // False if the client's own close has ended the requests.
+};
+
 class Relay {
  public:
   // Takes the descriptors of `saved`.
@@ -52,9 +66,9 @@ class Relay {
   // True if the relay is to be destroyed.
   bool has_ended() const;
 
-  // Replaces the two send methods once the tenant has returned. It half-closes the upstream connection, and
-  // collects the remaining replies. Returns true at their end.
-  bool drain_upstream(std::span<char> scratch);
+  // Replaces the two send methods once the tenant has returned. It sends the end marker and a close upstream,
+  // and collects the remaining replies. At their end, it returns the client, and can then only be destroyed.
+  std::optional<ReclaimedClient> drain_upstream(std::span<char> scratch);
 
   // The result refers to the relay's descriptors. It is empty if the new home may have executed a part of it.
   std::optional<SavedRelay> save_state() const;
@@ -67,6 +81,7 @@ class Relay {
   bool selects_end_ = false;   // The end of the stream follows them.
   bool has_sent_end_ = false;
   bool is_connecting_ = false;
+  std::optional<std::string> unsent_marker_;
   bool has_blocked_replies_ = false;
   bool has_new_replies_ = false;
   bool has_client_failed_ = false;  // Its replies are discarded, and its requests still execute.

@@ -77,6 +77,11 @@ ShardRoute ForwardingService::Routes::find_route(const ShardId& id) {
   return route == by_shard.end() ? ShardRoute() : route->second;
 }
 
+bool ForwardingService::Routes::is_reclaiming(const ShardId& id) {
+  const std::scoped_lock lock(mutex);
+  return reclaiming_shards.contains(id);
+}
+
 ForwardingService::ForwardingService(ControlLoop& control, ShardDirectory& directory, const std::string& node)
     : directory_(directory) {
   routes_->node_hash = hash_bytes(node, 0) | 1;
@@ -173,16 +178,17 @@ void ForwardingService::start_forwarding(const ShardId& id, const TenantConfig& 
 std::vector<SavedConnection> ForwardingService::reclaim_clients(const ShardId& id) {
   std::vector<SavedConnection> connections;
   if (!old_addresses_.contains(id)) return connections;
-  for (SavedRelay& relay : old_addresses_.at(id).forwarder->reclaim_relays(kReclaimTimeout)) {
-    SavedConnection& connection = connections.emplace_back(std::move(relay.client));
-    connection.arrival_time = connection.activity_time = Clock::now();
-    const std::scoped_lock lock(routes_->mutex);
-    if (const auto returned = routes_->returned_clients.extract({id, relay.hop})) {
-      connection.session = returned.mapped().session;
-      connection.input.insert(0, returned.mapped().input);
-    } else {
-      connection.is_closing |= relay.upstream_descriptor >= 0;
-    }
+  Forwarder& forwarder = *old_addresses_.at(id).forwarder;
+  forwarder.start_reclaim();
+  std::unique_lock lock(routes_->mutex);
+  routes_->reclaiming_shards.insert(id);
+  lock.unlock();
+  for (ReclaimedClient& client : forwarder.finish_reclaim(kReclaimTimeout)) {
+    lock.lock();
+    auto returned = routes_->returned_clients.extract({id, client.relay.hop});
+    lock.unlock();
+    client.splice_upstream(returned ? std::optional(std::move(returned.mapped())) : std::nullopt);
+    connections.push_back(std::move(client.relay.client));
   }
   remove_forwarder(id);
   return connections;
@@ -194,6 +200,7 @@ void ForwardingService::remove_forwarder(const ShardId& id) {
     old_addresses_.erase(id);
   }
   const std::scoped_lock lock(routes_->mutex);
+  routes_->reclaiming_shards.erase(id);
   std::erase_if(routes_->returned_clients, [&](const auto& entry) { return entry.first.first == id; });
 }
 
@@ -288,22 +295,27 @@ asio::awaitable<void> ForwardingService::admit_connection(std::shared_ptr<Routes
   const std::vector<uint64_t>& hops = request->client.hops;
   const auto own_hop =
       std::ranges::find_if(hops, [&](uint64_t hop) { return hop >> kHopShift == routes->node_hash; });
-  if (has_secret && own_hop != hops.end() && route.is_arriving &&
-      route.location.move_count < request->move_count) {
+  const auto is_returning = [&] {
+    return has_secret && own_hop != hops.end() && routes->is_reclaiming(request->id);
+  };
+  while (has_secret && route.is_arriving && route.location.move_count <= request->move_count &&
+         !is_returning() && exchange.is_open()) {
+    co_await wait_for_timer(timer, kMinPollInterval + ((Clock::now() - start_time) / kWaitsPerPollInterval));
+    route = routes->find_route(request->id);
+  }
+  if (is_returning()) {
     const std::string admission =
         encode_state(Response{.proof = exchange.compute_proof(route.secret, /*is_sender=*/true)});
     co_await exchange.send_message(admission);
     const std::optional<std::string> input = co_await exchange.receive_rest();
     if (!input) co_return;
     request->client.input += *input;
-    const std::scoped_lock lock(routes->mutex);
-    routes->returned_clients[{request->id, *own_hop}] = request->client;
+    {
+      const std::scoped_lock lock(routes->mutex);
+      routes->returned_clients[{request->id, *own_hop}] = request->client;
+    }
+    co_await exchange.send_bytes(make_end_marker(*own_hop));
     co_return;
-  }
-  while (has_secret && own_hop == hops.end() && route.is_arriving &&
-         route.location.move_count <= request->move_count && exchange.is_open()) {
-    co_await wait_for_timer(timer, kMinPollInterval + ((Clock::now() - start_time) / kWaitsPerPollInterval));
-    route = routes->find_route(request->id);
   }
   const RunningTenant* tenant = tenants.find_tenant(request->id.tenant);
   const bool can_continue = !request->client.session.is_within_request() ||

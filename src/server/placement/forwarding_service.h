@@ -15,6 +15,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "frontend/forwarding/forwarder.h"
 #include "server/control_loop.h"
@@ -82,10 +83,12 @@ class ForwardingService {
   // Shared with the admissions on the control thread, which can outlive the service.
   struct Routes {
     ShardRoute find_route(const ShardId& id);
+    bool is_reclaiming(const ShardId& id);
 
     uint32_t node_hash = 0;  // Constant.
     std::mutex mutex;
     std::map<ShardId, ShardRoute> by_shard;
+    std::set<ShardId> reclaiming_shards;
     std::map<std::pair<ShardId, uint64_t>, ForwardedClient> returned_clients;  // By their hop of this server.
   };
 

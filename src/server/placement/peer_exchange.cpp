@@ -25,9 +25,12 @@ std::string PeerExchange::seal_message(std::string_view message) const {
   return std::string(get_frame_bytes(byte_count)).append(*records);
 }
 
-asio::awaitable<bool> PeerExchange::send_message(std::string message) {
-  const std::string frame = seal_message(message);
-  const auto [error, byte_count] = co_await asio::async_write(**socket_, asio::buffer(frame), kAwait);
+asio::awaitable<bool> PeerExchange::send_message(std::string_view message) {
+  return send_bytes(seal_message(message));
+}
+
+asio::awaitable<bool> PeerExchange::send_bytes(std::string bytes) {
+  const auto [error, byte_count] = co_await asio::async_write(**socket_, asio::buffer(bytes), kAwait);
   co_return !error && byte_count > 0;
 }
 

@@ -18,7 +18,7 @@ class PeerExchange {
 
   // Returns the bytes to send for the result of encode_state. Empty after an error.
   std::string seal_message(std::string_view message) const;
-  asio::awaitable<bool> send_message(std::string message);
+  asio::awaitable<bool> send_message(std::string_view message);
   template <typename Message>
   asio::awaitable<std::optional<Message>> receive_message() {
     const std::optional<std::string> bytes = co_await receive_bytes();
@@ -29,6 +29,8 @@ class PeerExchange {
 
   // Returns the bytes that follow the last message, once the peer has closed the connection.
   asio::awaitable<std::optional<std::string>> receive_rest();
+  // Outside TLS.
+  asio::awaitable<bool> send_bytes(std::string bytes);
 
   // Shows that the sender has `secret`, on this connection and in that direction only.
   std::string compute_proof(const std::string& secret, bool is_sender) const;
