@@ -29,8 +29,8 @@ No session was lost, against 95,803 on memcached.
 ## The 1.7 MiB of growth
 
 It came in steps of up to 0.5 MiB on both servers. To tell a leak from the allocator, tenants of 128 and 256 MiB with pages of 64 KiB ran 32 cycles in 8.5 minutes, with `mallinfo2` sampled every 4 s.
-Their anonymous RSS also crept, from 41 to 46 MiB. But the allocated bytes stopped rising after 5 minutes, which is the length of the dashboard's history:
-16.7 to 16.8 MB on one server from then on, and 9.5 to 9.6 on the other. What grew was the free memory that glibc keeps.
+Their anonymous RSS also crept, from 41 to 52 MiB, over 106,000 borrowed pages. But the allocated bytes stopped rising after 5 minutes, which is the length of the dashboard's history:
+16.4 MiB on one server from then on, and 9.3 on the other. What grew was the free memory that glibc keeps.
 
 ## Compression starved a recall
 
