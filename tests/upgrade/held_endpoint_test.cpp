@@ -1,4 +1,5 @@
 // Hands connections from one endpoint to another in one process, while remote reads wait at a gate.
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "tests/frontend/endpoint_fixture.h"
@@ -99,6 +100,18 @@ TEST_F(HeldEndpointTest, ADelayedLoaderDoesNotPreventTheHandover) {
   set_held(false);
   EXPECT_EQ(first_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 1\r\nr\r\nVA 2\r\nvw\r\nMN\r\n");
   EXPECT_TRUE(wait_for_pending_writes(0));
+}
+
+// Expected to fail: forwarded connections cannot keep their registered writes, and a loader always has some.
+TEST_F(HeldEndpointTest, ADelayedLoaderDoesNotPreventAMove) {
+  suspend_client(first_);
+  first_.send_bytes("ms k 1 q\r\nv\r\n");
+  ASSERT_TRUE(wait_for_pending_writes(1));
+  set_held(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_busy_connections(), 0), "count_busy_connections");
+  gate_.is_open = true;
+  set_held(false);
+  EXPECT_EQ(first_.send_request("mg k v\r\nmn\r\n", "MN\r\n"), "VA 1\r\nr\r\nVA 1\r\nv\r\nMN\r\n");
 }
 
 TEST_F(HeldEndpointTest, SavedWritesKeepTheirOrder) {
