@@ -37,7 +37,7 @@ for each storefront, to provoke failures. A run is one surging machine in one ro
 Runs of one variant differ by up to 700,000 reads in `triple_load`, and few runs have most of the failed gets. So no difference between the variants with trading exceeds the noise.
 
 - **Wrong guess: that uploads keep an overloaded server below a local cache.** Under B, one machine sent 7 MB/s to its lenders and failed 915,000 gets, with 33% of its CPU stolen. Another sent 21 MB/s and failed 662,000, with 11%.
-  Under A, one sent under 1 MB/s and failed 684,000. Without trading none failed, also at 33%. Maintenance took 0.35 to 0.42 cores on those three, against 0.23 without trading. The cause is still open.
+  Under A, one sent under 1 MB/s and failed 684,000. Without trading none failed, also at 33%. Maintenance took 0.35 to 0.42 cores on those three, against 0.23 without trading. [A trace](overloaded-borrower.md) later found the cause.
 - **C failed the fewest gets, but missed the most in `triple_load`.** Its machines ended that phase with 759 MB borrowed instead of 969. My guess is that the market sells the leased pages that stay free. It deserves more runs, with those pages kept.
 
 ## Uploads that stop

@@ -66,7 +66,7 @@ No server can tell such a client from a bounded pipeline: both send a request fo
 has a database, so shedding gives it what a local cache would. A reader of carts fills nothing, and keeps today's exemption, which remains a known issue.
 
 By Little's law, the main job's client falls behind once the mean latency exceeds its window: 2,048 requests, or about 54 ms. Machines failed from a mean of 46 ms in the server, and not below 41.
-So the rule integrates the time with late requests, less all other time, and sheds everything from 200 ms of that until it is 0. A slight overload then sheds for a small share of the time.
+So the rule integrated the time with late requests, less all other time, and shed everything from 200 ms of that until it was 0. [A drain](overloaded-borrower.md) has replaced that end. A slight overload then sheds for a small share of the time.
 Shedding a random share of the gets was not built: a round would still wait for its slowest lender.
 
 Measured on 32 machines, in `triple_load` of a main job whose earlier phases were shortened to 60 s. Within a series, the variants ran at once on the 8 surging machines and then rotated, so that

@@ -113,6 +113,10 @@ void Cache::add_waiter(std::function<void()> callback) { waiters_->add_waiter(st
 
 uint64_t Cache::hash_key(std::string_view key) const { return store_->hash_key(key); }
 
+bool Cache::is_overflowing() const { return space_->is_overflowing(); }
+
+void Cache::suspend_demotion(TimePoint end_time) { space_->suspend_demotion(end_time); }
+
 bool Cache::has_stalled_writer() const { return space_->get_wait_queue().has_parked_writer(); }
 
 uint32_t Cache::get_page_limit() const { return space_->get_page_limit(); }

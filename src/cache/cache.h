@@ -91,6 +91,10 @@ class Cache {
   void add_waiter(std::function<void()> callback);
   // True while a write waits for run_maintenance to free space.
   bool has_stalled_writer() const;
+  // True while new keys force evictions, whatever maintenance does. Takes no lock.
+  bool is_overflowing() const;
+  // Until `end_time`, such a tenant evicts local items instead of demoting them, as a local cache does.
+  void suspend_demotion(TimePoint end_time);
 
   // The most pages, local and remote, that the index can address: 2 TiB, or 2 million segments.
   uint32_t get_page_limit() const;

@@ -83,6 +83,35 @@ TEST(LaggingLenderTest, TheRefillsOfAFullTenantAreNotHeldToThePaceOfTheTransfers
   EXPECT_LE(total_wait, milliseconds(200));
 }
 
+TEST(LaggingLenderTest, AnOverflowingTenantIsALocalCacheWhileDemotionIsSuspended) {
+  AccessState connection;
+  CacheHarness harness({.local_pages = 64, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 6000, 900);
+  harness.finish_maintenance();
+  ASSERT_TRUE(harness.get_cache().is_overflowing());
+  const uint64_t demoted_bytes = harness.get_counter(Counter::kDemotedBytes);
+  harness.get_cache().suspend_demotion(harness.get_time() + milliseconds(100));
+  for (uint32_t index = 6000; index < 9000; ++index)
+    ASSERT_EQ(store_over_slow_link(harness, connection, index, 900, 68'000), Duration());
+  EXPECT_EQ(harness.get_counter(Counter::kDemotedBytes), demoted_bytes);
+  EXPECT_EQ(count_hits(client, 8500, 500, 900), 500);
+  EXPECT_GT(count_hits(client, 0, 6000, 900), 800) << "the remote items stay";
+
+  harness.get_network().set_link({});
+  harness.advance_time(milliseconds(100));
+  store_range(client, 9000, 3000, 900);
+  EXPECT_GT(harness.get_counter(Counter::kDemotedBytes), demoted_bytes + (2000 * 900));
+}
+
+TEST(LaggingLenderTest, ATenantWhoseItemsFitIgnoresASuspensionOfDemotion) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  harness.get_cache().suspend_demotion(TimePoint::max());
+  TestClient client(harness);
+  store_range(client, 0, 3000, 900);
+  EXPECT_EQ(count_hits(client, 0, 3000, 900), 3000);
+}
+
 TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {
   AccessState connection;
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 256});

@@ -1,5 +1,6 @@
 memtide_add_test(frontend
-  SOURCES access_test.cpp connection_move_test.cpp endpoint_test.cpp hot_key_sampler_test.cpp large_value_test.cpp
+  SOURCES access_test.cpp backlog_monitor_test.cpp connection_move_test.cpp endpoint_test.cpp
+          hot_key_sampler_test.cpp large_value_test.cpp
           overload_test.cpp read_ahead_test.cpp reply_memory_test.cpp request_batch_test.cpp scheduling_test.cpp
           session_client.cpp tcp_client.cpp
           protocol/binary_protocol_test.cpp protocol/command_generator.cpp protocol/data_block_test.cpp

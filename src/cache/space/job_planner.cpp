@@ -22,7 +22,11 @@ class Planner {
       : snapshot_(snapshot),
         remote_(snapshot.remote),
         findings_(snapshot.findings),
-        refused_kinds_(refused_kinds) {}
+        refused_kinds_(refused_kinds) {
+    if (!snapshot.wait.suspends_demotion) return;
+    refused_kinds_.set(static_cast<size_t>(JobKind::kDemote));
+    if (count_unmoved_slots() <= 0) refused_kinds_.set(static_cast<size_t>(JobKind::kCompactRemote));
+  }
 
   bool needs_space() const {
     return std::min(get_local_balance(), get_total_balance()) < snapshot_.optional_count ||
@@ -306,7 +310,7 @@ class Planner {
   const SpaceSnapshot& snapshot_;
   const RemoteStatus& remote_;
   const Findings& findings_;
-  const JobKinds refused_kinds_;
+  JobKinds refused_kinds_;
 };
 
 }  // namespace

@@ -121,6 +121,10 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   const bool is_full =
       now_ < remote_eviction_time_ + kTurnoverDuration && !snapshot.are_new_pages(remote.free_slot_count);
   wait_decision_ = wait_queue_.decide_wait(snapshot, is_full);
+  is_overflowing_ = snapshot.budget.is_overflowing();
+  wait_decision_.suspends_demotion =
+      is_overflowing_ && snapshot.can_demote && now_ < suspension_end_time_.load();
+  wait_decision_.bypasses_network |= wait_decision_.suspends_demotion;
   status = std::max(status, wait_queue_.wake_writers(snapshot));
   compression_.has_work &=
       snapshot.release_count > 0 || wait_decision_.awaits_compression || !wait_queue_.has_parked_writer();

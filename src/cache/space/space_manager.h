@@ -36,6 +36,9 @@ class SpaceManager {
                              absl::FunctionRef<MaintenanceStatus()> run_owner_step);
   // How many threads in run_step would have work.
   uint32_t get_thread_demand() const { return thread_demand_; }
+  // See the methods of Cache with these names.
+  bool is_overflowing() const { return is_overflowing_; }
+  void suspend_demotion(TimePoint end_time) { suspension_end_time_ = end_time; }
 
   RemoteTier& get_remote_tier() { return remote_tier_; }
   const Replicator& get_replicator() const { return replicator_; }
@@ -104,6 +107,8 @@ class SpaceManager {
   LostSegments lost_segments_{store_};
   PinnedChains pinned_chains_;
   std::atomic<uint32_t> thread_demand_{1};
+  std::atomic<bool> is_overflowing_{false};
+  std::atomic<TimePoint> suspension_end_time_{TimePoint::min()};
 
   std::mutex mutex_;
   SegmentOrder order_;

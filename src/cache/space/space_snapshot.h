@@ -24,6 +24,7 @@ inline constexpr Duration kTurnoverDuration = std::chrono::seconds(1);
 // See SlotWaitQueue.
 struct WaitDecision {
   bool bypasses_network = false;   // The next local slot is freed without a transfer, by eviction if need be.
+  bool suspends_demotion = false;  // Only with bypasses_network. See Cache::suspend_demotion.
   bool has_waiting_owner = false;  // Another tenant waits for the pages that are being released.
   bool awaits_lent_pages = false;  // Rule 1 forbids an eviction.
   bool awaits_compression = false;  // Loaders do, and count as no waiting writers.

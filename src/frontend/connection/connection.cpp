@@ -86,7 +86,7 @@ void Connection::record_events(uint32_t events, TimePoint now) {
   }
   if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(is_writable_, true)) {
     end_line_wait();
-    session_.record_client_wait();
+    session_.record_client_wait(now);
   }
   unblock_sender();
   if (!can_execute()) read_ahead_.update(now);

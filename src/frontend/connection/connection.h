@@ -36,8 +36,9 @@ struct WorkerState {
   ReplyBuffer output;
   std::vector<iovec> parts;  // Of one sendmsg.
   Duration wall_clock_offset{};
-  TimePoint poll_time;      // When the worker received the events that it is delivering.
-  Duration slice_length{};  // A turn ends with the first request that finishes after this time.
+  TimePoint poll_time;           // When the worker received the events that it is delivering.
+  TimePoint backlog_start_time;  // Each slice since then has left a runnable connection.
+  Duration slice_length{};       // A turn ends with the first request that finishes after this time.
 };
 
 // What the connections of one tenant on one worker share.
@@ -168,6 +169,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool accepts_replies() override { return is_memory_scarce_ ? prepare_replies() : !has_short_write_; }
   void retain_replies(ReplyBuffer& replies, size_t first_offset, size_t end_offset);
   bool reserve_reply_bytes(size_t byte_count) override;
+  Duration get_worker_backlog_time() const override {
+    return worker_->poll_time - worker_->backlog_start_time;
+  }
   size_t get_level(size_t added_bytes) const override { return jobs_.get_level(added_bytes); }
 
   Waiter pacing_waiter_;  // Outlives the stream, which wakes it.

@@ -111,6 +111,7 @@ TimePoint Worker::run_slice() {
   TimePoint now = state_.poll_time;
   const Scheduler::Slice slice = scheduler_.start_slice(now);
   state_.slice_length = slice.length;
+  if (backlog_slice_count_ == 0) state_.backlog_start_time = now;
   if (static_cast<ConnectionGroup&>(slice.task).run_connections(now)) scheduler_.wake_task(slice.task);
   scheduler_.finish_slice(slice, now);
   backlog_slice_count_ = scheduler_.has_runnable_task() ? backlog_slice_count_ + 1 : 0;

@@ -14,8 +14,30 @@ constexpr int kOverloadTimeouts = 20;
 // Shedding extends the overload by this multiple of the time that the shed input has queued. So it ends if
 // less than an eighth of the time is spent like that, as in occasional pauses.
 constexpr int kExtensionFactor = 8;
-// In read timeouts. One wait counts as one at most, so that a pause sheds nothing.
+// In read timeouts, how long a sign of overload lasts before the next step against it. One wait counts as one
+// at most, so that a pause sheds nothing.
 constexpr int kMaxLateTimeouts = 4;
+// A request that has waited for this part of the read timeout has met a queue.
+constexpr int kQueueDivisor = 4;
+
+Duration get_max_late_time(const BacklogMonitor::QueueState& queue) {
+  return kMaxLateTimeouts * queue.read_timeout;
+}
+
+Duration get_min_queue_time(const BacklogMonitor::QueueState& queue) {
+  return queue.read_timeout / kQueueDivisor;
+}
+
+bool has_queued(const BacklogMonitor::QueueState& queue) {
+  return queue.now - queue.arrival_time >= get_min_queue_time(queue);
+}
+
+// A client's limit can hold the latency below the read timeout. A saturated worker is a weaker sign, and so
+// does not count in a tenant that keeps all of its items: a miss there may be a lost session.
+bool shows_overload(const BacklogMonitor::QueueState& queue) {
+  return queue.is_late() || (queue.is_tenant_overflowing && has_queued(queue) &&
+                             queue.worker_backlog_time >= get_max_late_time(queue));
+}
 
 }  // namespace
 
@@ -26,26 +48,43 @@ void BacklogMonitor::record_backlog(const QueueState& queue, size_t get_count) {
   ++growth_count_;
 }
 
-void BacklogMonitor::update_late_time(const QueueState& queue) {
+bool BacklogMonitor::update_late_time(const QueueState& queue) {
   const Duration elapsed = queue.now - std::exchange(check_time_, queue.now);
-  if (queue.is_late() && queue.is_remote_bound) {
-    const Duration max_late_time = kMaxLateTimeouts * queue.read_timeout;
-    if (late_time_ == Duration()) late_start_time_ = queue.now;
-    late_time_ = std::min(late_time_ + std::min(elapsed, queue.read_timeout), max_late_time);
-    // One batch is no overload, however long it takes. A request that has followed it must be late too.
-    is_catching_up_ |= late_time_ == max_late_time && queue.arrival_time >= late_start_time_ &&
-                       fill_time_ > queue.now - (kOverloadTimeouts * queue.read_timeout);
-    return;
+  if (!queue.is_remote_bound || !shows_overload(queue)) {
+    late_time_ -= std::min(elapsed, late_time_);
+    return false;
   }
-  // Requests that are late without lenders show that the connection has not caught up.
-  const Duration late_part = is_catching_up_ && queue.is_late() ? queue.now - queue.arrival_time : Duration();
-  late_time_ -= std::clamp(elapsed - late_part, Duration(), late_time_);
-  is_catching_up_ &= late_time_ > Duration();
+  const Duration max_late_time = get_max_late_time(queue);
+  if (late_time_ == Duration()) late_start_time_ = queue.now;
+  late_time_ = std::min(late_time_ + std::min(elapsed, queue.read_timeout), max_late_time);
+  // One batch is no overload, however long it takes. A request that has followed it must be late too.
+  return late_time_ == max_late_time && queue.arrival_time >= late_start_time_;
 }
 
-bool BacklogMonitor::check_shedding(const QueueState& queue, bool has_started_reads) {
-  update_late_time(queue);
-  if (is_catching_up_) return !has_started_reads;
+bool BacklogMonitor::check_drain(const QueueState& queue, DrainEndTime& drain_end_time) {
+  const bool starts_drain = update_late_time(queue);
+  const bool is_queued = starts_drain || (has_queued(queue) && queue.arrival_time >= client_wait_time_);
+  if (is_queued) queued_time_ = queue.now;
+  // The first condition exempts a client that is timely beside an overloaded one.
+  if (queued_time_ <= queue.now - get_max_late_time(queue) ||
+      fill_time_ <= queue.now - (kOverloadTimeouts * queue.read_timeout) ||
+      (!starts_drain && queue.arrival_time >= drain_end_time.load(std::memory_order_relaxed))) {
+    return false;
+  }
+  // A client with a queue of its own sends further requests as soon as it has the replies.
+  if (is_queued) drain_end_time.store(queue.now + get_min_queue_time(queue), std::memory_order_relaxed);
+  return true;
+}
+
+std::optional<TimePoint> BacklogMonitor::get_suspension_end_time(const QueueState& queue) const {
+  if (!is_draining_ || queue.is_remote_bound || !shows_overload(queue)) return std::nullopt;
+  return queue.now + get_max_late_time(queue);
+}
+
+bool BacklogMonitor::check_shedding(const QueueState& queue, bool has_started_reads,
+                                    DrainEndTime& drain_end_time) {
+  is_draining_ = check_drain(queue, drain_end_time);
+  if (is_draining_) return !has_started_reads;
   if (!queue.is_late()) {
     peak_get_count_ = 0;
     growth_count_ = 0;

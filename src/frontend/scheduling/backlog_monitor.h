@@ -6,14 +6,18 @@
 // for lenders. It then sheds its input whenever the oldest request has queued for `read_timeout`, until that
 // becomes rare.
 //
-// A client that limits its unanswered requests hides that growth. But if it fills the keys that miss, a miss
-// costs it one database read, as in a local cache. So its connection also sheds once it has mostly been late
-// for lenders, until it has been timely for as long. See journal/overloaded-connections.md.
+// A client that limits its unanswered requests hides that growth: the server sees a constant latency, while
+// the client's own queue grows. But if it fills the keys that miss, a miss costs it one database read, as in
+// a local cache. So once such a connection has mostly been late, it starts a drain: all of the tenant's
+// filling connections that queue are shed until none does. They share the client's limit, so only then is its
+// queue empty too. See journal/overloaded-borrower.md.
 //
 // Reads no clock. Not thread-safe.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
+#include <optional>
 
 #include "base/clock.h"
 
@@ -29,7 +33,12 @@ class BacklogMonitor {
     Duration read_timeout{};
     // That input has needed lenders, and has not waited for another client's fill since the last check.
     bool is_remote_bound = false;
+    Duration worker_backlog_time{};      // For which the worker has had a runnable connection at all times.
+    bool is_tenant_overflowing = false;  // See Cache::is_overflowing.
   };
+
+  // Shared by the connections of one tenant. Those that fill shed the input that arrives before it.
+  using DrainEndTime = std::atomic<TimePoint>;
 
   // Input has arrived while the connection waits for lenders. If this is true, call record_backlog.
   bool is_sample_due(const QueueState& queue) const {
@@ -43,15 +52,21 @@ class BacklogMonitor {
     late_time_ = {};
   }
   // The client has delayed its own requests, by reading no replies.
-  void record_client_wait() { late_time_ = {}; }
+  void record_client_wait(TimePoint now) {
+    late_time_ = {};
+    client_wait_time_ = now;
+  }
   // The client has stored an absent key after its miss.
   void record_fill(TimePoint now) { fill_time_ = now; }
 
   // The connection continues with its oldest request. Returns true if the gets of its input are shed. With
   // `has_started_reads`, that request completes them first, and may still reveal an outage.
-  bool check_shedding(const QueueState& queue, bool has_started_reads);
+  bool check_shedding(const QueueState& queue, bool has_started_reads, DrainEndTime& drain_end_time);
+  // After check_shedding. Each shed get causes a fill, whose demotion costs about as much CPU as the read
+  // would have. So if shedding has not ended the overload, the tenant stops demoting until the returned time.
+  std::optional<TimePoint> get_suspension_end_time(const QueueState& queue) const;
   bool is_overloaded(TimePoint now) const {
-    return is_catching_up_ || growth_count_ >= kOverloadGrowthCount || now < overload_end_time_;
+    return is_draining_ || growth_count_ >= kOverloadGrowthCount || now < overload_end_time_;
   }
 
  private:
@@ -59,7 +74,9 @@ class BacklogMonitor {
   // a while to send.
   static constexpr int kOverloadGrowthCount = 6;
 
-  void update_late_time(const QueueState& queue);
+  // Returns true if the connection has been late for long enough to start a drain.
+  bool update_late_time(const QueueState& queue);
+  bool check_drain(const QueueState& queue, DrainEndTime& drain_end_time);
 
   // These three describe the time since the connection last had a timely request.
   size_t peak_get_count_ = 0;
@@ -72,8 +89,11 @@ class BacklogMonitor {
   Duration late_time_{};       // The recent time with late, remote-bound requests, less all other time.
   TimePoint late_start_time_;  // When it last rose from 0.
   TimePoint check_time_;       // The latest.
-  TimePoint fill_time_ = TimePoint::min();  // Likewise.
-  bool is_catching_up_ = false;             // All gets are shed until `late_time_` is 0.
+  TimePoint fill_time_ = TimePoint::min();         // Likewise.
+  TimePoint client_wait_time_ = TimePoint::min();  // Likewise.
+  TimePoint queued_time_ =
+      TimePoint::min();       // When a request last met a queue that its client had not caused.
+  bool is_draining_ = false;  // At the latest check.
 };
 
 }  // namespace memtide

@@ -45,7 +45,10 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   sequencer_.end_wait();
   remote_reads_.start_call(now);
   const BacklogMonitor::QueueState queue = get_queue_state(now);
-  access_state_.set_shedding(backlog_monitor_.check_shedding(queue, remote_reads_.has_started_item()));
+  access_state_.set_shedding(backlog_monitor_.check_shedding(queue, remote_reads_.has_started_item(),
+                                                             context_->tenant.drain_end_time));
+  if (const std::optional<TimePoint> end_time = backlog_monitor_.get_suspension_end_time(queue))
+    context_->tenant.cache->suspend_demotion(*end_time);
   const Duration lender_wait_time = access_state_.get_lender_wait_time();
   const size_t input_bytes = input.size();
   do {

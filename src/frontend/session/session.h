@@ -58,7 +58,7 @@ class Session final {
     return backlog_monitor_.is_sample_due(get_queue_state(now));
   }
   void record_backlog(std::string_view input, TimePoint now);
-  void record_client_wait() { backlog_monitor_.record_client_wait(); }
+  void record_client_wait(TimePoint now) { backlog_monitor_.record_client_wait(now); }
   // The last byte of a read has arrived at `arrival_time`.
   void record_read(TimePoint arrival_time) {
     sequencer_.record_read(arrival_time, channel_.has_peer_closed());
@@ -120,7 +120,12 @@ class Session final {
 
   void configure_decoder(DecoderState& decoder) const;
   BacklogMonitor::QueueState get_queue_state(TimePoint now) const {
-    return {now, arrival_time_, context_->page_reader.get_read_timeout(), is_remote_bound_};
+    return {now,
+            arrival_time_,
+            context_->page_reader.get_read_timeout(),
+            is_remote_bound_,
+            channel_.get_worker_backlog_time(),
+            context_->tenant.cache->is_overflowing()};
   }
   void process_group(Call& call);
   // Of the batch's first `request_count` requests.

@@ -44,6 +44,8 @@ class ClientChannel {
   virtual size_t receive_bytes(std::span<char> destination) = 0;
   // See JobTracker::get_level.
   virtual size_t get_level(size_t /*added_bytes*/) const { return 0; }
+  // See BacklogMonitor::QueueState.
+  virtual Duration get_worker_backlog_time() const { return {}; }
   // True if the writes in the input have to wait for a round of the CloseMonitor. `on_wake` follows.
   virtual bool awaits_round() { return false; }
   // Returns an `on_wake` that may outlive the session.

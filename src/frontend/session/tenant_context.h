@@ -17,6 +17,7 @@
 #include "frontend/access/authentication_throttle.h"
 #include "frontend/ordering/pending_writes.h"
 #include "frontend/ordering/recent_deletes.h"
+#include "frontend/scheduling/backlog_monitor.h"
 #include "frontend/scheduling/buffer_budget.h"
 #include "frontend/scheduling/pending_fills.h"
 #include "frontend/scheduling/request_timer.h"
@@ -79,6 +80,7 @@ class TenantContext {
   std::vector<WorkerCounters> worker_counters;
   // By worker, and used on its thread. Null without `warm_from`.
   std::vector<std::shared_ptr<WarmingPort>> warming_ports;
+  BacklogMonitor::DrainEndTime drain_end_time{TimePoint::min()};
   PendingFills pending_fills;
   BufferBudget buffers;
   HotKeySampler hot_keys;
