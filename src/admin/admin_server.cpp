@@ -231,7 +231,9 @@ class AdminRouter final : public AdminServer {
 
   HttpResponse handle_query(HttpTarget& target) {
     const std::string& path = target.path;
-    if (path == "/healthz") return make_text_response(kHttpOk, "ok");
+    if (path == "/readyz" && backend_.is_stopping())
+      return make_text_response(kHttpServiceUnavailable, "stopping");
+    if (path == "/healthz" || path == "/readyz") return make_text_response(kHttpOk, "ok");
     if (path == "/metrics") {
       return {.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
               .body = format_metrics(backend_.get_snapshot(), *backend_.get_config(), history_)};

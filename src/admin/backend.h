@@ -116,6 +116,8 @@ class AdminBackend {
 
   // The configuration in force.
   virtual std::shared_ptr<const Config> get_config() = 0;
+  // True from the start of a shutdown.
+  virtual bool is_stopping() = 0;
   // Called once a second.
   virtual ServerSnapshot get_snapshot() = 0;
   virtual LedgerSnapshot get_ledger() = 0;

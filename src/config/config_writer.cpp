@@ -1,5 +1,6 @@
 // Writes a Config as TOML, and the differences between two.
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <toml++/toml.h>
 
 #include <map>
@@ -119,6 +120,13 @@ toml::table to_table_without_defaults(const Section& section) {
   return table;
 }
 
+// Escapes what the reader would take for an environment variable.
+std::string format_table(std::string_view header, const toml::table& table) {
+  std::ostringstream text;
+  text << header << '\n' << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return absl::StrReplaceAll(text.str(), {{"${", "$${"}});
+}
+
 void describe_table_changes(const std::string& subject, const toml::table& current, const toml::table& next,
                             std::vector<std::string>& changes) {
   const auto format_value = [](const toml::node& value) {
@@ -190,24 +198,16 @@ TenantTexts format_tenant(TenantConfig tenant) {
   }
   tenant.unix_socket.clear();
   tenant.warm_from.reset();
-  std::ostringstream text;
-  text << "[[tenant]]\n"
-       << toml::toml_formatter(to_table(tenant), toml::format_flags::allow_unicode_strings) << '\n';
-  texts.table = text.str();
+  texts.table = format_table("[[tenant]]", to_table(tenant));
   return texts;
 }
 
 std::string format_config(const Config& config) {
-  std::ostringstream text;
-  const auto write_table = [&](std::string_view header, const toml::table& table) {
-    text << header << '\n'
-         << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << "\n\n";
-  };
-  write_table("[node]", to_table(config.node));
-  write_table("[trading]", to_table_without_defaults(config.trading));
+  std::string text = format_table("[node]", to_table(config.node)) + '\n' +
+                     format_table("[trading]", to_table_without_defaults(config.trading)) + '\n';
   for (const TenantConfig& tenant : config.tenants)
-    write_table("[[tenant]]", to_table_without_defaults(tenant));
-  return text.str();
+    text += format_table("[[tenant]]", to_table_without_defaults(tenant)) + '\n';
+  return text;
 }
 
 }  // namespace memtide

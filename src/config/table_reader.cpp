@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/text.h"
 
@@ -50,6 +51,31 @@ std::optional<uint32_t> find_deep_key(std::string_view text) {
     }
   }
   return std::nullopt;
+}
+
+// Replaces each ${NAME} by that environment variable, whose value is not expanded, and each $${ by ${.
+Result<std::string> expand_variables(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    if (text.starts_with("$${")) {
+      result += "${";
+      text.remove_prefix(3);
+    } else if (text.starts_with("${")) {
+      const size_t end = text.find('}');
+      if (end == std::string_view::npos)
+        return make_error(R"("${{" lacks its "}}"; a literal one is "$${{")");
+      const std::string name(text.substr(2, end - 2));
+      const char* value = secure_getenv(name.c_str());
+      if (value == nullptr)
+        return make_error(R"(the environment variable "{}" is not set)", escape_control_characters(name));
+      result += value;
+      text.remove_prefix(end + 1);
+    } else {
+      result += text.front();
+      text.remove_prefix(1);
+    }
+  }
+  return result;
 }
 
 // Explains a syntax error, with a hint for the common ones.
@@ -174,10 +200,11 @@ Result<std::string> TableReader::get_text(const toml::node& node) {
   if (const auto* integer = node.as_integer()) return std::to_string(integer->get());
   if (const auto* number = node.as_floating_point()) return fmt::format("{}", number->get());
   if (!node.is_string()) return make_error("expected a string or a number");
-  std::string text = node.as_string()->get();
-  absl::StripAsciiWhitespace(&text);
-  if (escape_control_characters(text) != text) return make_error("the value contains a control character");
-  return text;
+  return expand_variables(node.as_string()->get()).and_then([](std::string text) -> Result<std::string> {
+    absl::StripAsciiWhitespace(&text);
+    if (escape_control_characters(text) != text) return make_error("the value contains a control character");
+    return text;
+  });
 }
 
 }  // namespace memtide

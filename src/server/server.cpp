@@ -121,6 +121,7 @@ Server::~Server() {
 }
 
 void Server::start_stopping() {
+  is_stopping_ = true;
   upgrades_.close();
   moves_->cancel();
 }

@@ -56,6 +56,7 @@ class Server final : public AdminBackend {
   void start_stopping();
 
   std::shared_ptr<const Config> get_config() override;
+  bool is_stopping() override { return is_stopping_; }
   ServerSnapshot get_snapshot() override;
   LedgerSnapshot get_ledger() override;
   std::vector<MemberSnapshot> get_members() override;
@@ -97,6 +98,7 @@ class Server final : public AdminBackend {
   std::atomic<uint64_t> completed_move_count_{0};
   std::atomic<uint64_t> failed_move_count_{0};
   std::atomic<bool> last_reload_failed_{false};
+  std::atomic<bool> is_stopping_{false};
   UpgradeQueue upgrades_;
   std::unique_ptr<ControlLoop> control_;
   std::unique_ptr<PlacementManager> placement_;

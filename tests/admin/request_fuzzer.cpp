@@ -12,6 +12,7 @@ namespace {
 class CheckingBackend final : public AdminBackend {
  public:
   std::shared_ptr<const Config> get_config() override { return std::make_shared<Config>(); }
+  bool is_stopping() override { return false; }
   ServerSnapshot get_snapshot() override { return {}; }
   LedgerSnapshot get_ledger() override { return {}; }
   std::vector<MemberSnapshot> get_members() override { return {}; }

@@ -165,6 +165,26 @@ def test_sigterm_moves_the_borrowers_items_and_leaves_no_drain_behind(fleet, rem
     assert not lender.get_status()["draining"]
 
 
+def test_server_is_healthy_but_not_ready_while_it_drains_for_a_shutdown(fleet):
+    node, trading = {"shutdown_timeout": "10m"}, {"lease_term": "20s"}
+    borrower = fleet.add_server("borrower", make_tenant("shop", "8MiB"), trading=trading)
+    lender = fleet.add_server("lender", make_tenant("catalog", "64MiB"), node=node, trading=trading)
+    fleet.start()
+    borrower.run_command("reserve", "shop", "16MiB", "--for", "1h", "--wait")
+    spare = fleet.add_server("spare", make_tenant("archive", "256MiB"))
+    fleet.start()
+    # The lender waits for the paused borrower's whole lease, since it knows of idle pages.
+    message_count = spare.get_metric("gossip_messages_sent_total")
+    wait_until(lambda: spare.get_metric("gossip_messages_sent_total") >= message_count + 12, "the spare's offer")
+    assert lender.send_request("/readyz")[0] == 200
+    borrower.pause()
+    lender.request_stop()
+    wait_until(lambda: lender.send_request("/readyz")[0] == 503)
+    assert lender.is_healthy()
+    borrower.send_signal(signal.SIGCONT)
+    lender.assert_clean_exit()
+
+
 def test_undo_waits_for_a_server_that_is_starting(fleet):
     server = fleet.add_server("a", make_tenant("shop", "8MiB"))
     fleet.start()

@@ -77,6 +77,19 @@ TEST_F(ConfigTest, RoundsTheSizeDownAndTheFloorUp) {
   EXPECT_EQ(config.tenants[1].floor_bytes, 5 * kMiB);
 }
 
+TEST_F(ConfigTest, ExpandsEnvironmentVariablesOnce) {
+  setenv("MEMTIDE_TEST_NAME", "${PATH}", 1);  // NOLINT(concurrency-mt-unsafe): this test has one thread.
+  const Config config = parse_text(replace_text("cache-017", "a$-${MEMTIDE_TEST_NAME}-$${b}")).value();
+  EXPECT_EQ(config.node.name, "a$-${PATH}-${b}");
+  EXPECT_EQ(parse_text(format_config(config)).value().node.name, config.node.name);
+}
+
+TEST_F(ConfigTest, RejectsAnUnsetOrUnterminatedVariable) {
+  EXPECT_THAT(get_error(replace_text("cache-017", "${MEMTIDE_TEST_UNSET}")),
+              HasSubstr(R"(:2: name: the environment variable "MEMTIDE_TEST_UNSET" is not set)"));
+  EXPECT_THAT(get_error(replace_text("cache-017", "${PATH")), HasSubstr(R"(:2: name: "${" lacks its "}")"));
+}
+
 TEST_F(ConfigTest, TypedVariantsEqualTheCleanFile) {
   const Config expected = parse_text(kValidText).value();
   for (const std::string& text :
