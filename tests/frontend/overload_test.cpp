@@ -36,6 +36,15 @@ class OverloadTest : public testing::Test, private PageReader, private ClientCha
     demote_all_items(harness_);
   }
 
+  // Stores new keys, and returns the bytes that are demoted meanwhile.
+  uint64_t store_new_items(size_t item_count) {
+    const uint64_t demoted_bytes = harness_.get_counter(Counter::kDemotedBytes);
+    TestClient client(harness_);
+    for (size_t index = 0; index < item_count; ++index)
+      client.set(fmt::format("new{}", fill_count_++), std::string(900, 'v'));
+    return harness_.get_counter(Counter::kDemotedBytes) - demoted_bytes;
+  }
+
   void send_request(const std::string& request) {
     input_.append(request);
     arrivals_.record_read(request.size(), harness_.get_time(), /*is_socket_empty=*/true);
@@ -247,6 +256,22 @@ TEST_F(OverloadTest, AClientThatLimitsItsUnansweredGetsAndFillsItsMissesIsShed) 
   replies_.clear();
   run_limited_client(kLinkRate / 2, 2000, /*fills_misses=*/true);
   EXPECT_EQ(count_misses(), 0) << "shedding ends with the overload";
+}
+
+TEST_F(OverloadTest, AnEvictingTenantStopsDemotingWhileShedGetsAreLate) {
+  send_fill();
+  for (int millisecond = 0; millisecond < 1000 && (get_shed_count() == 0 || !send_times_.empty());
+       ++millisecond)
+    run_limited_client(3 * kLinkRate, 1, /*fills_misses=*/true);
+  ASSERT_GT(get_shed_count(), 0);
+  send_gets(1);
+  ASSERT_GT(store_new_items(10'000), 0) << "shedding alone suspends nothing";
+  ASSERT_TRUE(harness_.get_cache().is_overflowing());
+  harness_.advance_time(60ms);
+  run_millisecond();
+  EXPECT_EQ(store_new_items(1000), 0);
+  harness_.advance_time(200ms);
+  EXPECT_GT(store_new_items(1000), 0);
 }
 
 TEST_F(OverloadTest, AClientThatFillsItsMissesKeepsItsHitsAcrossPausesAndOutages) {
