@@ -65,12 +65,10 @@ bool BacklogMonitor::check_drain(const QueueState& queue, DrainEndTime& drain_en
   const bool starts_drain = update_late_time(queue);
   const bool is_queued = starts_drain || (has_queued(queue) && queue.arrival_time >= client_wait_time_);
   if (is_queued) queued_time_ = queue.now;
-  // The first condition exempts a client that is timely beside an overloaded one.
-  if (queued_time_ <= queue.now - get_max_late_time(queue) ||
-      fill_time_ <= queue.now - (kOverloadTimeouts * queue.read_timeout) ||
-      (!starts_drain && queue.arrival_time >= drain_end_time.load(std::memory_order_relaxed))) {
-    return false;
-  }
+  if (!starts_drain && queue.arrival_time >= drain_end_time.load(std::memory_order_relaxed)) return false;
+  // A client can be timely beside an overloaded one.
+  if (queued_time_ <= queue.now - get_max_late_time(queue)) return false;
+  if (fill_time_ <= queue.now - (kOverloadTimeouts * queue.read_timeout)) return false;
   // A client with a queue of its own sends further requests as soon as it has the replies.
   if (is_queued) drain_end_time.store(queue.now + get_min_queue_time(queue), std::memory_order_relaxed);
   return true;
