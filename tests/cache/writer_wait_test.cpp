@@ -327,6 +327,21 @@ TEST_F(EvictingTenantTest, KeepsDemotingWhileItsNewPagesAreBehindAFullLink) {
   EXPECT_GT(fill_and_count_hits(), 2800);  // A few local segments are evicted each second.
 }
 
+TEST_F(EvictingTenantTest, FillsItsNewPagesDespiteASuspensionOfDemotion) {
+  for (const Incarnation lender : {1, 2}) harness_.lease_pages(lender, 170);
+  const auto store_carts = [&](milliseconds duration) {
+    run_for(duration, [&](int64_t tick) {
+      if (tick % 2 == 0) second_.queue_cart();
+    });
+  };
+  store_carts(seconds(10));
+  const uint64_t evicted_count = harness_.get_counter(Counter::kEvictedItems);
+  harness_.get_cache().suspend_demotion(TimePoint::max());
+  store_carts(seconds(10));
+  EXPECT_EQ(harness_.get_counter(Counter::kEvictedItems), evicted_count);
+  EXPECT_EQ(second_.count_lost_items(), 0);
+}
+
 TEST_F(EvictingTenantTest, KeepsDemotingWhileOneLendersLinkIsSlow) {
   harness_.get_network().set_lender_link(1, {.bytes_per_second = kLinkBytesPerSecond / 50});
   harness_.get_lender(1).set_link_limited_until(TimePoint::max());

@@ -184,6 +184,8 @@ MUTATIONS = [
              "fill_time_ = now;", "(void)now;", ["frontend_test"]),
     Mutation("exemption of bounded pipelines from shedding", "src/frontend/scheduling/backlog_monitor.cpp",
              "peak_get_count_ = get_count;", "", ["frontend_test"]),
+    Mutation("exemption of a growing tenant from suspended demotion", "src/cache/space/space_manager.cpp",
+             "(snapshot.is_evicting || !snapshot.are_new_pages(remote.free_slot_count))", "true", ["cache_test"]),
     Mutation("exemption of fills from waits", "src/cache/space/slot_wait_queue.cpp",
              "kind == WriterKind::kFill && is_congested", "is_congested && false", ["cache_test"]),
     Mutation("limit of the waits of fills", "src/cache/space/slot_wait_queue.cpp",

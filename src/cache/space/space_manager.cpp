@@ -121,7 +121,9 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   const bool is_full =
       now_ < remote_eviction_time_ + kTurnoverDuration && !snapshot.are_new_pages(remote.free_slot_count);
   wait_decision_ = wait_queue_.decide_wait(snapshot, is_full);
-  is_overflowing_ = snapshot.budget.is_overflowing();
+  // The budget's overflow continues while the tenant grows into new pages, where its items may fit.
+  is_overflowing_ = snapshot.budget.is_overflowing() &&
+                    (snapshot.is_evicting || !snapshot.are_new_pages(remote.free_slot_count));
   wait_decision_.suspends_demotion =
       is_overflowing_ && snapshot.can_demote && now_ < suspension_end_time_.load();
   wait_decision_.bypasses_network |= wait_decision_.suspends_demotion;
