@@ -1,5 +1,7 @@
 // The first tenant of server 1 borrows at server 0, has replicas at server 2, and moves to the second tenant
 // of another server.
+#include <gmock/gmock.h>
+
 #include "tests/cluster/scripted_fleet.h"
 
 namespace memtide {
@@ -88,6 +90,30 @@ TEST_F(LeaseTransferTest, PagesAndReplicasGetANewBorrowerAndGenerationInOneRound
   EXPECT_EQ(count_pages(), kPageCount);
   EXPECT_EQ(get_status(kLender).counters.reconciliations, 0);
   expect_exact_ownership();
+}
+
+TEST_F(LeaseTransferTest, ALenderOfProtocolVersion1PreventsTheTransferUntilItsUpgrade) {
+  const auto check_transfer = [&](TenantId tenant) {
+    return fleet.get_process(kSource)->get_tracker().check_lease_transfer(tenant);
+  };
+  for (const size_t lender : {kLender, kReplicaHost}) {
+    wire::Control renewal;
+    filter_control = [&](const wire::Control& message) {
+      if (message.has_renewal() && message.lender() == get_incarnation(lender)) renewal = message;
+      return true;
+    };
+    run_for(2s);
+    filter_control = [](const wire::Control&) { return true; };
+    ASSERT_TRUE(check_transfer(kFirst));
+    renewal.mutable_version()->set_current(1);
+    run_step(kSource, [&](Tracker& tracker, TimePoint now) {
+      EXPECT_TRUE(tracker.on_control_message(renewal.SerializeAsString(), now));
+    });
+    const Result<> result = check_transfer(kFirst);
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error(), testing::HasSubstr(fleet.get_process(lender)->get_node().name));
+    EXPECT_TRUE(check_transfer(kSecond)) << "it has no page at that lender";
+  }
 }
 
 TEST_F(LeaseTransferTest, RepeatedClaimsAndLostAnswersChangeNothing) {

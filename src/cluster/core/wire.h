@@ -11,8 +11,9 @@
 
 namespace memtide {
 
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr uint32_t kOldestCompatibleVersion = 1;
+inline constexpr uint32_t kMinLeaseTransferVersion = 2;  // An earlier lender ignores a TransferClaim.
 // The most pages in one session. Its inventory then fits kMaxControlMessageBytes.
 inline constexpr uint32_t kMaxSessionPages = 1U << 19;
 // Periodic heartbeats arrive at multiples of this on the lender's clock. Waking the lender's thread costs

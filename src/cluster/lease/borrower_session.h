@@ -75,6 +75,7 @@ class BorrowerSession {
   BorrowerSession(TrackerContext& context, const LocalPool& pool, const BorrowerCallbacks& callbacks,
                   NodeIdentity lender, uint64_t id);
 
+  void set_lender_version(uint32_t version) { lender_version_ = version; }
   void apply_renewal(const wire::Renewal& renewal);
   // Requires that the tenant has no open request.
   void request_pages(TenantId tenant, uint32_t page_count, std::string bid, const TradeReason& reason);
@@ -136,6 +137,7 @@ class BorrowerSession {
 
   uint64_t get_id() const { return id_; }
   const NodeIdentity& get_lender() const { return lender_; }
+  uint32_t get_lender_version() const { return lender_version_; }
   uint32_t get_borrower_count() const { return borrower_count_; }
   const Supply& get_lender_supply() const { return lender_supply_; }
   TimePoint get_supply_time() const { return supply_time_; }
@@ -143,6 +145,7 @@ class BorrowerSession {
   const std::map<TenantId, OpenRequest>& get_requests() const { return requests_; }
   const std::map<TenantId, Holding>& get_replicas() const { return replicas_; }
   const std::map<TenantId, ReplicaRequest>& get_replica_requests() const { return replica_requests_; }
+  bool has_pages(TenantId tenant) const { return holdings_.contains(tenant) || replicas_.contains(tenant); }
   bool is_reachable() const { return is_reachable_; }
   bool is_leaving() const { return !is_reachable() || penalty_end_time_ != TimePoint::max(); }
   bool has_overdue_request() const;
@@ -160,7 +163,7 @@ class BorrowerSession {
           last_send_time_, applied_sequence_, is_confirmed_, last_request_id_, measured_bytes_per_second_,
           measurement_time_, last_measurement_time_, last_sample_bytes_per_second_, last_sample_time_,
           late_renewal_time_, lender_supply_, borrower_count_, replicas_, replica_requests_, supply_time_,
-          transit_pages_, claims_);
+          transit_pages_, claims_, lender_version_);
   }
 
  private:
@@ -243,6 +246,7 @@ class BorrowerSession {
   // The pages of moving tenants. They are leased to this server, but no cache uses them. None is empty.
   std::map<TenantId, Holding> transit_pages_;
   std::map<TenantId, Claim> claims_;
+  uint32_t lender_version_ = 0;  // Of the tracker protocol, from the latest renewal.
 };
 
 }  // namespace memtide

@@ -59,6 +59,7 @@ BorrowerSession* Borrowing::find_session(const wire::Control& message) {
 
 void Borrowing::on_renewal(const wire::Control& message) {
   if (BorrowerSession* session = find_session(message)) {
+    session->set_lender_version(message.version().current());
     session->apply_renewal(message.renewal());
     // This follows all changes of the renewal, since a lender replaces a notice by canceling it first.
     if (session->has_cancelable_release()) {

@@ -4,6 +4,17 @@
 
 namespace memtide {
 
+Result<> LeaseTransfers::check_transfer(TenantId tenant) const {
+  for (const auto& [lender, session] : borrowing_.get_sessions()) {
+    if (session.has_pages(tenant) && session.get_lender_version() < kMinLeaseTransferVersion) {
+      return make_error(
+          "its lender {:?} runs a program that cannot transfer leases; upgrade that server first",
+          session.get_lender().name);
+    }
+  }
+  return {};
+}
+
 void LeaseTransfers::authorize_transfer(TenantId tenant, Incarnation destination) {
   if (commit_deadlines_.contains(tenant)) return;
   wire::TransferAuthorization& authorization = context_.transfer_authorizations[tenant];
@@ -23,8 +34,7 @@ std::string LeaseTransfers::commit_transfer(TenantId tenant) {
   ticket.set_source(context_.node.incarnation);
   *ticket.mutable_authorization() = context_.transfer_authorizations.at(tenant);
   for (auto& [lender, session] : borrowing_.get_sessions()) {
-    if (session.get_holdings().contains(tenant) || session.get_replicas().contains(tenant))
-      *ticket.add_leases() = session.detach_pages(tenant);
+    if (session.has_pages(tenant)) *ticket.add_leases() = session.detach_pages(tenant);
   }
   context_.transferring_tenants.insert(tenant);
   commit_deadlines_[tenant] = context_.now + get_lease_validity(context_.lease_term);

@@ -19,7 +19,8 @@ class LeaseTransfers {
  public:
   LeaseTransfers(TrackerContext& context, Borrowing& borrowing) : context_(context), borrowing_(borrowing) {}
 
-  // These four are the Tracker methods of similar names.
+  // These five are the Tracker methods of similar names.
+  Result<> check_transfer(TenantId tenant) const;
   void authorize_transfer(TenantId tenant, Incarnation destination);
   void cancel_transfer(TenantId tenant);
   std::string commit_transfer(TenantId tenant);

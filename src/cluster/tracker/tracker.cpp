@@ -266,6 +266,10 @@ void Tracker::on_tenant_stopped(TenantId tenant, TimePoint now) {
   parts_->end_step_and_plan();
 }
 
+Result<> Tracker::check_lease_transfer(TenantId tenant) const {
+  return parts_->transfers.check_transfer(tenant);
+}
+
 void Tracker::authorize_lease_transfer(TenantId tenant, Incarnation destination, TimePoint now) {
   parts_->begin_step(now);
   parts_->transfers.authorize_transfer(tenant, destination);

@@ -82,6 +82,8 @@ class Tracker {
                                 TimePoint now);
   void on_tenant_stopped(TenantId tenant, TimePoint now);
 
+  // Fails if one of the tenant's lenders would ignore the claim of a move's destination.
+  Result<> check_lease_transfer(TenantId tenant) const;
   // The source of a move lets `destination` take over the tenant's leases. The tenant keeps trading.
   void authorize_lease_transfer(TenantId tenant, Incarnation destination, TimePoint now);
   // Does nothing after the commit.

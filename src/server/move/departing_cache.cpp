@@ -63,7 +63,10 @@ class DepartingCache final : public DepartingTenant {
         snapshot.page_count = copier_.get_image_page_count();
         snapshot.item_count = managed_.get_cache()->get_usage(context.now).item_count;
       };
-      return catch_state_error(save_snapshot).map([&] { return std::move(snapshot); });
+      // The tenant may have gained a lender since the start of the move.
+      return context.tracker.check_lease_transfer(id_)
+          .and_then([&] { return catch_state_error(save_snapshot); })
+          .map([&] { return std::move(snapshot); });
     });
   }
 
@@ -87,13 +90,15 @@ class DepartingCache final : public DepartingTenant {
 Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control, const std::string& name,
                                                                Incarnation destination) {
   std::unique_ptr<DepartingTenant> departing;
-  control.run_task([&](const Context& context) {
+  const Result<> started = control.run_task([&](const Context& context) -> Result<> {
     const RunningTenant* tenant = context.tenants.find_tenant(name);
-    if (tenant != nullptr && !tenant->get_managed_cache().is_paused())
+    if (tenant == nullptr || tenant->get_managed_cache().is_paused()) return make_error("it is not running");
+    return context.tracker.check_lease_transfer(get_tenant_status(context.tracker, name).id).map([&] {
       departing =
           std::make_unique<DepartingCache>(control, context, tenant->get_managed_cache(), destination);
+    });
   });
-  if (!departing) return make_error("it is not running");
+  if (!started) return tl::unexpected(started.error());
   return departing;
 }
 
