@@ -55,6 +55,7 @@ while the copier reads the slot, and a later one can bring it back. No random te
 | `page_size`, or an earlier state format | Refused |
 | More local pages than the tenant's size, also if it grows during the copy | The destination admits it with all of them, and then shrinks it as a reload does. Shrinking it at the source first would evict what the destination's market can keep. A destination without that room refuses. |
 | The destination is a lender | It keeps the lease, at itself. Vacating those pages first would evict their items in a fleet of two. |
+| A lender does not answer | The destination waits for up to a quarter of `lease_term`, at least 1 s, and then drops its pages. The first version skipped the lenders that the source suspected, so one late read or an upgrade could have cost all items there. |
 | Nonces | Each restoration encrypts new segments under a new key, and the source keeps its own after an abort |
 
 ## Results
@@ -63,17 +64,20 @@ A tenant of 8 GiB that borrows 1 GiB moves three times under 50,000 checked requ
 
 | Values | Items | GB/s | Pause, ms | Slowest request, ms | Of the pause: snapshot; transfer and restoration, ms |
 | --- | --- | --- | --- | --- | --- |
-| 1 KB | 8.6 million | 1.97-2.08 | 66-91 | 69-100 | 10-18; 12-16 |
-| 100 KB | 105,000 | 2.01-2.35 | 55-109 | 86-108 | 10-11; 24-37 |
-| 100 B, with the manifest in one frame | 64 million | 1.55-1.62 | 105-133 | 129-139 | 44-46; 22-27 |
-| 100 KB, with the manifest in one frame (7 moves) | 105,000 | 1.71-1.96 | 108-209 | 120-245 | 25-55; 41-73 |
+| 100 B | 64 million | 1.54-1.70 | 73-82 | 65-88 | 33-40; 17-21 |
+| 1 KB | 8.6 million | 1.69-1.80 | 51-70 | 47-69 | 16-19; 16-20 |
+| 100 KB | 105,000 | 1.72-1.83 | 60-79 | 58-88 | 13-14; 32-40 |
+| 100 KB, without the second change below | 105,000 | 2.01-2.35 | 55-109 | 86-108 | 10-11; 24-37 |
+| 100 KB, without either (7 moves) | 105,000 | 1.71-1.96 | 108-209 | 120-245 | 25-55; 41-73 |
 
+The first three rows ran while the machine's other cores were compiling.
 None of 20,000 sampled keys was lost in any of them, where a cold start misses all, and no reply was.
 
 The last row missed the target once. Its 12 MB of chain heads were copied into four fresh buffers, and the profile was mostly page faults. Each part of the manifest is now a frame.
 
 The rest of the pause, up to 100 ms, looked like the lenders' round trip. That was a wrong guess: the destination's control thread was in the handshakes of the
-17 forwarded connections. This machine's OpenSSL is configured for P-384, so each takes 4 ms, and the lenders' answers wait behind them.
+17 forwarded connections. This machine's OpenSSL is configured for P-384, so each takes 4 ms, and the lenders' answers waited behind them.
+They now precede the pause: see [tenant-placement.md](tenant-placement.md#forwarding).
 
 Two loaders that overwrite 30 MB without a pause raise the last round to 14-37 MB, and the pause of a tenant of 512 MiB to 76-144 ms, on a busy machine.
 
@@ -83,7 +87,11 @@ The simulation injects a kill, a pause, a partition, a reset or a disk error at 
 It passed on its first run, so `mutation_check.py` has six mutations of the protocol and the copier, each of which it or the cache's tests detect.
 
 The first runs of `move.interrupted_moves` on real servers found old values, none of them from the cache or the commit. The forwarder let a retry pass once its own
-socket had taken the abandoned write, and a delayed link then delivered the two in the other order.
+socket had taken the abandoned write, and a delayed link then delivered the two in the other order. After that fix, one client hung in 240 moves: a connection that returned
+to its first server had lost bytes on the way. With both fixed, 120 interrupted moves gave no violation in 1.1 million operations, and exact ownership.
+Of those, 71 finished, 35 were aborted, and 14 committed without a result for the command.
+
+The checker had a false alarm too. If `get k k` returns one value, it credited the first lookup, although a concurrent set can make the second one hit. Its multi-gets now repeat no key.
 
 ## Not done
 
