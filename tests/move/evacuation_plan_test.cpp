@@ -56,6 +56,16 @@ TEST(EvacuationPlanTest, CountsThePagesThatATenantHasGained) {
   EXPECT_THAT(describe_plan(fleet), HasSubstr("too little memory: 1"));
 }
 
+TEST(EvacuationPlanTest, ATenantWithGainedPagesFollowsItsNeighborsUnlessADestinationHasThemIdle) {
+  FleetStatus fleet{{make_server("a", 0, {{"carts", 4}, {"archive", 3}, {"feed", 20}}), make_server("b", 50),
+                     make_server("c", 9)}};
+  fleet.servers[0].status["tenants"][1]["local_pages"] = 6 * 1024;
+  fleet.servers[2].status["idle_pages"] = (2 * 1024) - 1;
+  EXPECT_EQ(describe_plan(fleet), "feed>b archive>b carts>b ");
+  fleet.servers[2].status["idle_pages"] = 2 * 1024;
+  EXPECT_EQ(describe_plan(fleet), "carts>c feed>b archive>b ");
+}
+
 TEST(EvacuationPlanTest, NamesWhatExcludesEachServer) {
   FleetStatus fleet{{make_server("a", 0, {{"carts", 4}}), make_server("b", 9, {{"carts", 4}}),
                      make_server("c", 9), make_server("d", 9), make_server("e", 9)}};

@@ -36,6 +36,8 @@ class MovingFleet(FaultFleet):
         self.add_proxied_server(self.make_tenant("idle", 60, 24))
         self.add_proxied_server(self.make_tenant("idle", 60, 24))
         self.homes = list(self.servers)
+        # Another process could take a port that the destination chose, while that server is killed.
+        self._addresses = {server: self.reserve_address() for server in self.homes[1:]}
         self.add_proxied_server(self.make_tenant("idle", 400, 24))
 
     def __enter__(self) -> "MovingFleet":
@@ -59,10 +61,10 @@ class MovingFleet(FaultFleet):
         assert len(homes) == 1, f"the tenant is on {[server.name for server in homes]}"
         return homes[0]
 
-
-def try_move(source: Server, destination: Server) -> Table | None:
-    result = source.run_command("move", TENANT, "--to", destination.name, "--json", expected_code=None)
-    return dict(json.loads(result.stdout)) if result.returncode == 0 else None
+    def try_move(self, source: Server, destination: Server) -> Table | None:
+        options = ["--listen", self._addresses[destination]] if destination in self._addresses else []
+        result = source.run_command("move", TENANT, "--to", destination.name, "--json", *options, expected_code=None)
+        return dict(json.loads(result.stdout)) if result.returncode == 0 else None
 
 
 def read_placements(server: Server) -> bytes:
@@ -96,7 +98,7 @@ def run_interrupted_moves(directory: Path, round_count: int, seed: int, max_faul
                 destination = generator.choice([server for server in fleet.homes if server != source])
                 placements = read_placements(source)
                 with fleet.proxy.inject_fault(fleet.get_inbound_links(destination), delay_ms=LINK_DELAY_MS):
-                    command = executor.submit(try_move, source, destination)
+                    command = executor.submit(fleet.try_move, source, destination)
                     if generator.random() < 0.25:
                         time.sleep(generator.uniform(0, MAX_COPY_FAULT_DELAY_SECONDS))
                     else:

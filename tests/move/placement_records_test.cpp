@@ -150,5 +150,41 @@ TEST(TenantOfferTest, AReturningShardNeedsItsSecretAndTheOperatorKey) {
   EXPECT_THAT(place(std::string(kSecret), "operator key", 1).error(), HasSubstr("conflicting record"));
 }
 
+TEST(TenantOfferTest, ATableWithOtherGuardsRefusesAReturningShard) {
+  Config file = make_file("allow = ['10.0.0.0/8', '127.0.0.1']");
+  TenantConfig& table = file.tenants.front();
+  table.credentials = {{"shop", "1"}, {"analyst", "2"}};
+  table.read_only_users = {"analyst"};
+  TenantConfig offered = table;
+  offered.shard = "a";
+  const PlacementRecords records = make_records("sessions");
+  const TenantOffer offer{make_location({"carts", "a"}, "a", 2), std::string(kSecret), "",
+                          format_tenant(offered)};
+  const auto get_refusal = [&](const std::function<void(TenantConfig&)>& edit_table) {
+    Config edited = file;
+    edit_table(edited.tenants.front());
+    const Result<TenantConfig> placed =
+        place_tenant({.tenant = "carts", .destination_name = "a"}, offer, edited,
+                     records.override_config(edited).value(), records);
+    return placed ? "" : placed.error();
+  };
+  EXPECT_EQ(get_refusal([](TenantConfig& tenant) {
+              std::ranges::reverse(tenant.credentials);
+              tenant.allow.insert(tenant.allow.begin(), parse_network("uid:7").value());
+            }),
+            "");
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.allow.clear(); }), HasSubstr("`allow`"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { --tenant.allow[0].prefix_length; }),
+              HasSubstr("`allow`"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.credentials[0].password = "0"; }),
+              HasSubstr("`password_file`"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.read_only_users.clear(); }),
+              HasSubstr("`read_only_users`"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.allows_flush = false; }),
+              HasSubstr("`allow_flush`"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.tls.emplace(); }),
+              HasSubstr("`tls_certificate_file`"));
+}
+
 }  // namespace
 }  // namespace memtide

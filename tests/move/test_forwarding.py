@@ -3,6 +3,7 @@
 import signal
 import socket
 import struct
+import subprocess
 
 import pytest
 
@@ -91,6 +92,35 @@ def test_passwords_and_the_allow_list_keep_their_meaning(fleet):
         assert b"ERROR" in send_request(connect(endpoint), b"mg cart\r\n")
         assert send_request(connect(endpoint, b"shop s3cret${HOME}"), b"mg cart\r\n") == b"EN"
     assert "s3cret" not in source.config_path.with_suffix(".placement.json").read_text()
+
+
+def test_move_back_drops_no_guard_that_the_tenant_has_gained(fleet):
+    source, destination = start_pair(fleet)
+    address = fleet.reserve_address()
+    move_tenant("carts", source, destination, "--listen", address)
+    (fleet.directory / "passwords").write_text("shop:s3cret\n")
+    destination.config["tenant"] = [make_tenant("carts", "32MiB", listen=address, shard="a", password_file="passwords")]
+    destination.apply_config()
+    assert "another `password_file`" in source.run_command("move", "carts", "--to", "a", expected_code=1).stderr
+
+    source.get_tenant_config("carts")["password_file"] = "passwords"
+    source.apply_config()
+    assert b"ERROR" in TextConnection(move_tenant("carts", destination, source)).send_request(b"mg cart\r\n")
+
+
+@pytest.mark.own_network
+def test_public_old_address_does_not_reach_a_tenant_without_a_guard(fleet):
+    public_host, port, address = "192.0.2.1", fleet.reserve_port(), fleet.reserve_address()
+    subprocess.run(["ip", "address", "add", public_host, "dev", "lo"], check=True)
+    (fleet.directory / "passwords").write_text("shop:s3cret\n")
+    source, destination = start_pair(fleet, listen=f"0.0.0.0:{port}", password_file="passwords")
+    move_tenant("carts", source, destination, "--listen", address)
+    assert b"unauthenticated" in TextConnection((public_host, port)).send_request(b"mg cart\r\n")
+
+    destination.config["tenant"] = [make_tenant("carts", "32MiB", listen=address, shard="a")]
+    destination.apply_config()
+    assert b"allow list" in TextConnection((public_host, port)).send_request(b"mg cart\r\n")
+    assert TextConnection(("127.0.0.1", port)).send_request(b"mg cart\r\n") == b"EN"
 
 
 def test_tls_clients_reconnect_to_either_address(fleet):

@@ -1,5 +1,7 @@
 """What a move does with a tenant's local and borrowed memory, under checked load and with faults."""
 
+import pytest
+
 from faults.history_run import HistoryRun
 from faults.ledger_checks import get_borrowed_pages, is_ownership_exact
 from move.interrupted_moves import run_interrupted_moves
@@ -59,12 +61,38 @@ def test_borrowed_pages_and_the_reservation_stay_through_moves_also_to_the_lende
     fleet.wait_until_exact()
 
 
-def test_a_tenant_with_more_local_pages_than_its_size_arrives_whole(fleet):
-    source = add_server(fleet, "source", make_tenant("shop", "8MiB"), make_tenant("archive", "40MiB", floor="8MiB"))
+def start_with_gained_pages(fleet, **shop_keys):
+    """Returns a server whose "shop" has filled pages of its neighbor, and the items."""
+    source = add_server(fleet, "source", make_tenant("shop", "8MiB", **shop_keys),
+                        make_tenant("archive", "31MiB", floor="4MiB"))
     fleet.start()
     source.post_reservation("shop", "32MiB", "1h")
     wait_until(lambda: source.get_tenant_status("shop")["local_pages"] >= 32, "the other tenant's pages")
-    items = store_items(source, "item", 5000)
+    return source, store_items(source, "item", 5000)
+
+
+def test_evacuation_to_an_empty_server_keeps_the_items_in_a_neighbors_pages(fleet):
+    source, items = start_with_gained_pages(fleet)
+    destination = add_server(fleet, "destination")
+    fleet.start()
+    source.run_command("evacuate", "source")
+    wait_until(lambda: destination.get_status()["total_pages"] == 31 + 8, "the destination's configured pool")
+    assert destination.get_tenant_status("shop")["evicted_items"] == 0
+    wait_for_items(source, destination, items)
+
+
+@pytest.mark.xfail(strict=False, reason="the tenant shrinks to its size on arrival, and may borrow no replacement")
+def test_move_keeps_the_items_in_gained_pages_or_is_refused(fleet):
+    source, _ = start_with_gained_pages(fleet, max_remote="0B")
+    destination = fleet.add_server("destination", trading={"lease_term": "2s"})
+    fleet.start()
+    if source.run_command("move", "shop", "--to", "destination", expected_code=None).returncode == 0:
+        wait_until(lambda: destination.get_status()["total_pages"] == 8, "the destination's configured pool")
+        assert destination.get_tenant_status("shop")["evicted_items"] == 0
+
+
+def test_a_tenant_with_more_local_pages_than_its_size_arrives_whole(fleet):
+    source, items = start_with_gained_pages(fleet)
     destination = add_server(fleet, "destination", make_tenant("archive", "64MiB", floor="8MiB"))
     fleet.start()
     move_tenant("shop", source, destination)

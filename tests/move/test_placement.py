@@ -1,5 +1,6 @@
 """Which server serves a tenant after a move: across restarts, reloads, lost files and further moves."""
 
+import re
 import stat
 
 import pytest
@@ -40,7 +41,7 @@ def test_old_address_forwards_after_restarts_with_the_old_configuration(fleet, s
     assert stat.S_IMODE(get_placement_path(destination).stat().st_mode) == 0o600
 
     assert "with 0 changes" in destination.run_command("reload").stdout
-    assert 'has moved to "b"' in source.run_command("reload").stderr
+    assert source.run_command("reload").stderr.count('has moved to "b"') == 1
     source.restart()
     assert (list_tenants(source), get_value(old_endpoint)) == ([], b"1")
     assert "forwarding: tenant carts from a" in source.run_command("status").stdout
@@ -152,12 +153,16 @@ def test_refusals_change_nothing(fleet):
     source = add_server(fleet, "a", make_tenant("carts", "16MiB"), make_tenant("sessions", "16MiB"))
     sibling = add_server(fleet, "b", make_tenant("carts", "16MiB"))
     add_server(fleet, "far", zone="west")
+    drained = add_server(fleet, "drained")
     fleet.start()
+    drained.run_command("drain")
+    assert re.search(r"^drained .* draining ", source.run_command("status").stdout, re.MULTILINE)
     store_value(source.get_endpoint("carts"), b"1")
     taken_address = sibling.get_tenant_config("carts")["listen"]
     for arguments, expected_code, expected_text in [
         (["move", "carts", "--to", "b"], 1, "has a shard of tenant"),
         (["move", "carts", "--to", "far"], 1, "zone"),
+        (["move", "carts", "--to", "drained"], 1, "drain --undo"),
         (["move", "sessions", "--to", "b", "--listen", taken_address], 1, "has that address"),
         (["move", "sessions", "--to", "b", "--listen", source.admin_address], 1, "cannot listen"),
         (["move", "carts", "--to", "z"], 2, "no running server"),

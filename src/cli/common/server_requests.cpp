@@ -44,8 +44,8 @@ Result<json> fetch_status(const ClientOptions& client, const NodeIdentity& serve
   return fetch_json(client, server, make_member_call(server, "/v1/status"));
 }
 
-Result<json> send_command(const ClientOptions& client, const NodeIdentity& server, const std::string& path,
-                          const json& arguments) {
+Result<json> send_signed_command(const ClientOptions& client, const NodeIdentity& server,
+                                 const std::string& path, const json& arguments) {
   const auto send_signed_request = [&](const std::string& key) {
     return fetch_json(client, server, make_member_call(server, "/v1/nonce"))
         .and_then([&](const json& challenge) {
@@ -64,6 +64,12 @@ Result<json> send_command(const ClientOptions& client, const NodeIdentity& serve
     return make_error("{}; the running release lacks this command, so restart the server with this one{}",
                       result.error(), path == "/v1/reload" ? ", or reload it with SIGHUP" : "");
   }
+  return result;
+}
+
+Result<json> send_command(const ClientOptions& client, const NodeIdentity& server, const std::string& path,
+                          const json& arguments) {
+  Result<json> result = send_signed_command(client, server, path, arguments);
   if (result && result->contains("warning")) {
     report_error(kExitSuccess,
                  escape_control_characters(

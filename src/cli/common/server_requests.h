@@ -18,7 +18,10 @@ Result<NodeIdentity> find_selected_server(const ClientOptions& client);
 
 Result<nlohmann::json> fetch_status(const ClientOptions& client, const NodeIdentity& server);
 
-// Signs and sends the command at `path`. Writes a warning in the response to standard error.
+// Signs and sends the command at `path`.
+Result<nlohmann::json> send_signed_command(const ClientOptions& client, const NodeIdentity& server,
+                                           const std::string& path, const nlohmann::json& arguments);
+// Likewise, and writes a warning in the response to standard error.
 Result<nlohmann::json> send_command(const ClientOptions& client, const NodeIdentity& server,
                                     const std::string& path,
                                     const nlohmann::json& arguments = nlohmann::json::object());

@@ -41,7 +41,7 @@ bool is_running_in_fleet(const ClientOptions& client, const MemberSnapshot& memb
 // Fails if `server` would reload another configuration than the one at `client.config_path`.
 Result<> check_reloaded_file(const ClientOptions& client, const NodeIdentity& server) {
   if (client.config_path.empty()) return {};
-  const Result<json> report = send_command(client, server, "/v1/check-reload", {{"force", true}});
+  const Result<json> report = send_signed_command(client, server, "/v1/check-reload", {{"force", true}});
   if (!report) return {};  // The reload will fail too, and the server must record that.
   return check_config_node(client, server).and_then([&]() -> Result<> {
     const std::filesystem::path path = report->at("path").get<std::string>();

@@ -22,6 +22,13 @@ uint64_t get_needed_bytes(const json& tenant, const RunningServer& source) {
          source.node.page_bytes;
 }
 
+uint64_t count_gained_pages(const json& tenant) {
+  return subtract_saturating(tenant.at("local_pages").get<uint64_t>(),
+                             tenant.at("size_pages").get<uint64_t>());
+}
+
+enum class MoveStage : uint8_t { kBeforeNeighbors, kWithinSize, kAfterNeighbors };
+
 // Empty if `server` can take `tenant`, room aside.
 std::string_view find_obstacle(const json& tenant, const RunningServer& source, const RunningServer& server) {
   const json& status = server.status;
@@ -48,18 +55,22 @@ Result<std::vector<PlannedMove>> plan_evacuation(const RunningServer& source, co
   std::ranges::stable_sort(tenants, std::greater(),
                            [&](const json& tenant) { return get_needed_bytes(tenant, source); });
   std::map<const RunningServer*, uint64_t> free_bytes;
+  std::map<const RunningServer*, uint64_t> idle_pages;
   for (const RunningServer& server : fleet.servers) {
+    idle_pages[&server] = server.status.value("idle_pages", uint64_t{0});
     if (server.node.name != source.node.name && !fleet.split_addresses.contains(server.node.peer_address))
       free_bytes[&server] = server.status.value("free_bytes", uint64_t{0});
   }
-  std::vector<PlannedMove> plan;
+  std::multimap<MoveStage, PlannedMove> moves;
   for (const json& tenant : tenants) {
     const std::string name = tenant.at("name");
     if (!tenant.at("warming").is_null())
       return make_error("tenant {:?} has warm_from; remove that and reload first", name);
     const uint64_t needed_bytes = get_needed_bytes(tenant, source);
+    const uint64_t gained_pages = count_gained_pages(tenant);
     const auto get_rank = [&](const RunningServer* server) {
-      return std::pair(tenant.at("shard") == server->node.name, free_bytes.at(server));
+      return std::tuple(idle_pages.at(server) >= gained_pages, tenant.at("shard") == server->node.name,
+                        free_bytes.at(server));
     };
     const RunningServer* best = nullptr;
     std::map<std::string_view, size_t> obstacle_counts;
@@ -79,8 +90,15 @@ Result<std::vector<PlannedMove>> plan_evacuation(const RunningServer& source, co
                         fmt::join(causes, "; "));
     }
     free_bytes[best] = subtract_saturating(free_bytes[best], needed_bytes + kBufferBytes);
-    plan.push_back({name, best->node.name});
+    const MoveStage stage = gained_pages == 0                  ? MoveStage::kWithinSize
+                            : idle_pages[best] >= gained_pages ? MoveStage::kBeforeNeighbors
+                                                               : MoveStage::kAfterNeighbors;
+    idle_pages[best] = subtract_saturating(idle_pages[best], gained_pages);
+    moves.emplace(stage, PlannedMove{name, best->node.name});
   }
+  std::vector<PlannedMove> plan;
+  plan.reserve(moves.size());
+  for (const auto& [stage, move] : moves) plan.push_back(move);
   return plan;
 }
 

@@ -61,7 +61,9 @@ Result<const RunningServer*> select_source(const ClientOptions& client, const Fl
   if (sources.size() == 1) return sources.front();
   if (sources.empty() && is_at_destination) return nullptr;
   if (sources.empty())
-    return make_error("no {} server has that shard of tenant {:?}", client.node.empty() ? "running" : "such",
+    return make_error("no running server{} has {}tenant {:?}",
+                      client.node.empty() ? "" : fmt::format(" named {:?}", client.node),
+                      options.shard.empty() ? "" : fmt::format("shard {:?} of ", options.shard),
                       options.tenant);
   return make_error("tenant {:?} has shards on {}; select one with --from or --shard", options.tenant,
                     fmt::join(names, ", "));

@@ -225,7 +225,7 @@ std::string format_fleet_view(const FleetStatus& fleet, const ViewOptions& optio
   std::vector<Row> server_rows;
   for (const RunningServer& server : fleet.servers) {
     const std::vector<json> shards = summarize_tenants({.servers = {server}});
-    if (std::ranges::none_of(shards, matches_filter)) continue;
+    if (!contains_filter(server.node.name) && std::ranges::none_of(shards, matches_filter)) continue;
     Row& row = server_rows.emplace_back(Row{format_server_cells(server.status)});
     for (const json& shard : shards) row.sort_value += shard.value(sort_key, 0.0);
   }

@@ -44,6 +44,12 @@ bool AccessPolicy::allows_address(const IpAddress& address) const {
   });
 }
 
+bool AccessPolicy::allows_forwarded_address(const IpAddress& address) const {
+  const bool has_guard = !config_.allow.empty() || requires_authentication() ||
+                         (config_.tls && !config_.tls->client_authorities.empty());
+  return (has_guard || is_loopback(address) || is_user_address(address)) && allows_address(address);
+}
+
 bool AccessPolicy::is_read_only(const CredentialDigest& digest) const {
   return std::ranges::count(read_only_digests_, digest) > 0;
 }

@@ -28,6 +28,8 @@ class AccessPolicy {
   const TenantConfig& get_config() const { return config_; }
   // The address of a Unix socket's client is its user.
   bool allows_address(const IpAddress& address) const;
+  // A tenant without a guard relies on its loopback address, whereas its old address may be public.
+  bool allows_forwarded_address(const IpAddress& address) const;
   bool requires_tls(const IpAddress& address) const { return tls_context_ && !is_user_address(address); }
   // Null without TLS.
   const std::shared_ptr<const TlsServerContext>& get_tls_context() const { return tls_context_; }

@@ -127,7 +127,7 @@ void Listener::accept_forwarded_connection(int descriptor, const IpAddress& addr
 
 void Listener::admit_connection(int descriptor, const IpAddress& address,
                                 const StreamHandler& add_plain_stream, bool is_forwarded) {
-  if (!policy_->allows_address(address)) {
+  if (!(is_forwarded ? policy_->allows_forwarded_address(address) : policy_->allows_address(address))) {
     tenant_.denied_connections.add(1);
     refuse_connection(descriptor, kDeniedAddressLine);
     return;

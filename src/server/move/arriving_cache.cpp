@@ -16,6 +16,8 @@ constexpr Duration kPagePollInterval = std::chrono::milliseconds(10);
 Result<> check_description(const TenantDescription& description, const StatusSnapshot& server) {
   if (description.format_version > kStateFormatVersion)
     return make_error("it runs an earlier release, which cannot read the tenant's state: upgrade it first");
+  // It may have been evacuated for a reboot since the operator or another evacuation chose it.
+  if (server.is_draining) return make_error("it is drained: run `memtide drain --undo` there first");
   if (description.header.page_bytes != server.node.page_bytes)
     return make_error("its page_size is {}, and the tenant's {}", format_size(server.node.page_bytes),
                       format_size(description.header.page_bytes));

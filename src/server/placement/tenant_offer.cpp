@@ -45,6 +45,23 @@ Result<> choose_port(TenantConfig& tenant, const Config& file, const Config& con
   return make_error("tenant {:?} finds no free port on {}: {}", tenant.name, tenant.listen.host, error);
 }
 
+// Returns the key of a guard that differs, or null. The users of a Unix socket and a server's own certificate
+// belong to one machine.
+const char* find_changed_guard(TenantConfig left, TenantConfig right) {
+  if (left.allow.empty() != right.allow.empty()) return "allow";
+  for (TenantConfig* tenant : {&left, &right})
+    std::erase_if(tenant->allow, [](const Network& network) { return is_user_address(network.address); });
+  if (!std::ranges::is_permutation(left.allow, right.allow)) return "allow";
+  if (!std::ranges::is_permutation(left.credentials, right.credentials)) return "password_file";
+  if (!std::ranges::is_permutation(left.read_only_users, right.read_only_users)) return "read_only_users";
+  if (left.allows_flush != right.allows_flush) return "allow_flush";
+  if (left.tls.has_value() != right.tls.has_value()) return "tls_certificate_file";
+  if (left.tls && right.tls && left.tls->client_authorities != right.tls->client_authorities)
+    return "tls_client_ca_file";
+  return nullptr;
+}
+
+// The table replaces the offered settings, although it may be as old as the shard's departure.
 Result<TenantConfig> select_configured_tenant(const TenantConfig& configured, const TenantConfig& offered,
                                               bool has_fixed_address) {
   const auto refuse = [&](const std::string& setting) {
@@ -55,6 +72,8 @@ Result<TenantConfig> select_configured_tenant(const TenantConfig& configured, co
     return refuse(fmt::format("a size of {}, not {}", format_size(configured.size_bytes),
                               format_size(offered.size_bytes)));
   if (configured.warm_from) return refuse("warm_from");
+  if (const char* key = find_changed_guard(configured, offered))
+    return refuse(fmt::format("another `{}`", key));
   if (has_fixed_address && configured.listen != offered.listen) return refuse("another `listen`");
   return configured;
 }

@@ -1,5 +1,5 @@
 """No key and nonce encrypt two plaintexts, under racing clients, flushes, uploads, recalls, replicas, upgrades and
-moves of a tenant."""
+moves of a tenant, failed ones included."""
 
 import re
 import time
@@ -9,7 +9,7 @@ import pytest
 
 from faults.fault_fleet import find_busiest_lender
 from faults.racing_fleet import RacingFleet
-from move.interrupted_moves import MovingFleet, try_move
+from move.interrupted_moves import MovingFleet
 from support.processes import BINARY_DIRECTORY, is_sanitizer_build, wait_until
 from upgrade.interrupted_upgrades import try_upgrade
 
@@ -62,6 +62,14 @@ def test_no_nonce_is_used_for_two_plaintexts(tmp_path):
         assert encryption_count > 2000
 
 
+def fail_move_after_its_copy(fleet, source, destination):
+    """The source cannot record the departure."""
+    obstacle = source.config_path.with_suffix(".placement.json.new")
+    obstacle.mkdir()
+    assert fleet.try_move(source, destination) is None
+    obstacle.rmdir()
+
+
 def test_the_homes_of_a_moving_tenant_share_no_nonce(tmp_path):
     with MovingFleet(tmp_path, lease_term_seconds=20) as fleet:
         for server in fleet.servers:
@@ -70,7 +78,9 @@ def test_the_homes_of_a_moving_tenant_share_no_nonce(tmp_path):
         with fleet.start_clients() as history:
             for index in (1, 0, 2):
                 history.wait_for_count("server_memtide_remote_hits", 100)
-                wait_until(lambda: try_move(fleet.wait_for_home(), fleet.servers[index]), "a move")
+                fail_move_after_its_copy(fleet, fleet.wait_for_home(), fleet.servers[index])
+                history.wait_for_count("server_memtide_remote_hits", 100)
+                wait_until(lambda: fleet.try_move(fleet.wait_for_home(), fleet.servers[index]), "a move")
             history.wait_for_count("server_memtide_remote_hits", 100)
     tags = {}
     for server in fleet.servers:
