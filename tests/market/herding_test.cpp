@@ -79,6 +79,25 @@ TEST(HerdingTest, ALoneBuyerInALargeFleetEvictsNothingBesideTheOnlyIdleOffer) {
   EXPECT_EQ(tenants[0]->get_evicted_pages(), 0);
 }
 
+TEST(HerdingTest, ABuyerWithoutARefusalTakesTheLastTwoIdlePagesOfItsLender) {
+  TestFleet fleet;
+  TestTenant& buyer = fleet.add_empty_tenant(0);
+  const TestTenant& lender = fleet.add_empty_tenant(1);
+  const auto offer_pages = [&](uint32_t page_count) {
+    fleet.reload_tenant(
+        lender, [&](TenantSettings& settings) { settings.floor_pages = kTestTenantPages - page_count; });
+  };
+  fleet.run_for(10ms);
+  offer_pages(8);
+  fleet.run_for(5s);
+  buyer.set_traffic(8000, make_uniform_keys(300));
+  fleet.run_for(90s);
+  ASSERT_EQ(fleet.get_status(1).lent_pages, 8);
+  offer_pages(10);
+  fleet.run_for(10s);
+  EXPECT_EQ(fleet.get_status(1).lent_pages, 10);
+}
+
 // The buyer has been refused, so it does not ask for the idle page of one of its lenders.
 TEST(HerdingTest, IdlePagesThatABuyerIgnoresDoNotKeepItFromLivePages) {
   TestFleet fleet;

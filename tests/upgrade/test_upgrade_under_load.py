@@ -3,10 +3,13 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from faults.history_run import HistoryRun
 from faults.ledger_checks import get_borrowed_pages
+from support.certificates import issue_certificate, make_client_context
 from support.fleet import make_tenant
-from support.processes import wait_until
+from support.processes import is_sanitizer_build, wait_until
 from support.programs import upgrade_server
 from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value
@@ -115,6 +118,27 @@ def test_a_loader_that_waits_for_its_link_prevents_no_upgrade(fleet):
         finally:
             stop_event.set()
         loader.result()
+
+
+@pytest.mark.xfail(reason="a TLS connection has to execute its registered writes first", raises=AssertionError)
+@pytest.mark.skipif(is_sanitizer_build(), reason="the refusal takes 10 s, and does not depend on the build")
+def test_a_tls_loader_that_waits_for_its_link_prevents_no_upgrade(fleet, tmp_path):
+    authority = issue_certificate(tmp_path, "authority", is_authority=True)
+    tls_keys = issue_certificate(tmp_path, "server", issuer=authority).get_tenant_keys()
+    borrower = fleet.add_server("borrower", make_fixed_tenant("shop", max_remote="96MiB", **tls_keys),
+                                trading=LONG_TIMEOUTS | {"max_bandwidth": "2MiB/s"})
+    fleet.add_server("lender", make_tenant("archive", "128MiB", floor="8MiB"), trading=LONG_TIMEOUTS)
+    fleet.start()
+    borrower.post_reservation("shop", "104MiB", "1h")
+    wait_until(lambda: borrower.get_tenant_status("shop")["remote_pages"] >= 96, "remote pages")
+    connection = TextConnection(borrower.get_endpoint("shop"), tls=make_client_context(authority))
+    with ThreadPoolExecutor() as executor:
+        executor.submit(run_loader, connection, threading.Event())  # It ends with its connection.
+        try:
+            wait_until(lambda: borrower.get_metric("tenant_pending_writes", "shop") > 100, "the loader's backlog")
+            upgrade_server(borrower)
+        finally:
+            borrower.kill()
 
 
 def test_interrupted_upgrades_give_no_old_value_and_lose_no_page(tmp_path):
