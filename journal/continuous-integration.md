@@ -100,6 +100,7 @@ Under TSan at a load average of 170, nine batches of a history got no reply in 9
 but single batches took up to 19 s. So the cause is probably that tail. With a sanitizer, the reply timeout is now multiplied by the servers' CPU slowdown, at most by 5.
 
 `CartsThatOutrunTheLinkDelayNoGets` is deterministic, but 2 of 32 seeds exceed its p99 of 200 ms: seed 17 has 203 ms, and seed 8 has 864 ms with a stall of 310 ms. The cause was not found. Its seeds and bounds stay.
+At 93008d97, after the planner stopped waiting for the slowest lender, all 32 seeds pass.
 
 ### The model test's unreleased pages
 
@@ -127,6 +128,25 @@ The first whole run of the mutation check, and a second review by a model that h
 | The racing clients on replicas | No flush | `test_racing_clients_see_no_flushed_value_in_a_replica` |
 
 A cross build for arm64 with Debian's compiler and libraries failed, since its larger `std::mutex` made `Segment` exceed four cache lines. With the fields reordered, all programs build without a warning. They were not run, and CI has no such build.
+
+## A review of the tests that changed after dccc26fa
+
+A model that had written none of them read each diff. No bound of a release build is looser.
+
+| Change | Verdict |
+| --- | --- |
+| Wait bounds omit the state T | As strict: neither a blocked nor a looping worker causes it |
+| The reply timeout with a sanitizer | It detects a hang later, by up to 5 times. The release build keeps 30 s. |
+| TSan skips long tests with one thread, and searches 2 seeds | No race is missed. But it keeps only a parameter that is named `0`, so it checks the lock order of no long case with named parameters, such as `EndToEndTest`. Accepted. |
+| `ReloadNoticeLengthTest` replaces three seeds | Stricter: it checks the length itself |
+| The tests of n137 and n185 | Stricter: those of n137 fail if no packet was dropped, and that of n185 writes fills, which do not wait |
+| `SuccessiveDrainsInALargeFleet*`, `EvictingTenantTest`, `test_tiny_item_holder.py` | Expected failures now have to pass, with the same bounds. The last passed 10 of 10 runs under load. |
+| `AfterARefusalScarcePages*` | As strict. Its lenders now have a session, and a new test covers those without. |
+| `ABidNeedsAMarginOverTheStatedPrice` | **Weaker**: it no longer checked that a buyer without a refusal takes two idle pages, and `market_test` passed without that condition. `ABuyerWithoutARefusalTakes*` now fails without it. |
+| `is_leased` in the fault simulator | As strict: a lent page with a wrong flag contradicts the model's own record of its borrower. A lease to the server itself is now checked too. |
+| `AJobGetsAsManyThreadsAsItDemands` | It requests each further thread, as maintenance now does, and still requires three at once |
+
+`cache_test` fails under the mutations "freeze of a record that is read" and "key comparison of a prefetched entry".
 
 ## Tests that 0.3.0 had weakened
 
