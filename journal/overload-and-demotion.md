@@ -46,7 +46,7 @@ In 6 of the 26 unchanged runs, a machine sent under 10 MB/s in `triple_load`, wh
 it demoted 546 MB, sent 45 MB, and missed as often as without trading. Its lenders paused often. On 400 machines, the tenth that sent least sent 20 MB/s and missed 1,217,000, against 1,145,000 for the tenth that sent most.
 
 One mechanism repeats in virtual time. Evictions free slots at all lenders, and uploads take only those of lenders that accept them. So the free slots accumulate behind a full link until they are the whole reserve, and then
-nothing is evicted at the other lenders. With one of two links full, uploads fall from 5.4 to 0.2 MB, and 1,788 of the last 3,000 items hit. `AnEvictingTenantKeepsDemotingWhileOneLendersLinkIsFull` is its expected failure.
+nothing is evicted at the other lenders. With one of two links full, uploads fall from 5.4 to 0.2 MB, and 1,788 of the last 3,000 items hit. 
 
 D passes that test, the unit tests and the fault tests. But 3 of its 16 runs still sent under 10 MB/s, so real links have a further cause, perhaps the pacer's window. It was not kept.
 
@@ -54,3 +54,18 @@ D passes that test, the unit tests and the fault tests. But 3 of its 16 runs sti
 | --- | --- |
 | Adding the slots to the reserve everywhere | The market no longer saw their pages as free, which `ALenderWithAFullLinkGetsNoTransfer` caught. Round 3 ran this form, and round 4 one that reports them as free. |
 | Adding them only in the planner's balance of both tiers | Uploads still stopped, at 0.3 MB |
+
+## The fix
+
+The stall is more general than D assumed. Evictions free slots at all lenders alike, so the uploads of a full tenant cannot exceed its slowest lender's rate times their number, also if that link is merely slow.
+And a remote compaction whose best source is behind that link delays every remote eviction. Now an overflowing tenant skips *backlogged* lenders when it reclaims slots, and does not count their free ones.
+Unlike under D, their items stay. Hits among the last 3,000 items, simulated by `EvictingTenantTest`:
+
+| One of two lenders | Before | Slots added to the reserve | Slots not counted as free |
+| --- | --- | --- | --- |
+| Its link is full | 1,788 | Over 2,900 | Over 2,900 |
+| Its link has 1/50 of the rate | 1,876 | Over 2,900 | Over 2,900 |
+| Its link is full, and it has just granted 100 pages | Not run | 2,009: staged segments counted as uploads to come | 2,893 |
+
+The first version also skipped new pages at once, and evicted beside a link that sufficed (`ATenantThatWasFullWaitsForItsNewPages`). They are now skipped only for 1 s after a local eviction, which costs the last row's 107 items.
+[The run on real links](overloaded-borrower.md) followed. `memtide-sim search` (0.927 of LRU's misses) and the demo (0.116 of static memcached's reads) are unchanged.

@@ -1,5 +1,7 @@
 # Production size, measured
 
+[Later runs](maintenance-limits.md#size) found the causes of the maintenance CPU and of the longest requests below.
+
 ## Method
 
 Release build of 83f458ce, default settings, over loopback, on a VM with 32 AMD EPYC cores and 128 GiB that ran nothing else. Its kernel, 6.18, gave shared memory no huge pages.

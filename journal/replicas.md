@@ -24,7 +24,7 @@ A clean segment drops its replica with its first copy: its local copy must not b
 ### One census a second, and no bookkeeping on the paths of jobs
 
 The `Replicator` lists the segments with remote copies, 512 in a step. That list gives the order of copying (decayed reads, then deadline), the demand for pages by lender, and the survival shares.
-A remote read adds one to its segment's weight, under the mutex that it took already. The shares are thus up to 1 s old, and count bytes while nothing remote is read.
+A remote read adds one to its segment's weight, under the mutex that it took already. The shares are thus up to 1 s old, or [more in a large tenant](maintenance-limits.md#size), and count bytes while nothing remote is read.
 
 "Will die first" has one rule: the rate at which jobs free remote segments, times 4 s, is the number of segments that are about to go. If that is all of them, nothing is copied.
 
@@ -118,3 +118,21 @@ Their subject is the only copy, so they set `replicas = "off"`, with the same bo
 and `EndToEndTest.ALenderThatStopsWithinItsLeaseCostsOnlyMisses`, `ALenderThatStaysStoppedTakesOnlyItsOwnItems` and `ADrainMovesEveryItem`.
 
 Segments are read back 1 MiB at a time for each server, and the hedging delay is checked every 2 ms.
+
+## Why the slowest machines did not complete their replicas
+
+On 16 machines, 10 of 32 borrowers had shares of 0.80 to 0.97. Without replicas the share is at most 0.75, so they were copying, but slowly. Their links were not recorded.
+Simulated with `memtide-sim run --watch`: a borrower of 1 GiB loads 2.3 GiB, and then reads 64 MB/s, of which 36 are remote. Round trip and jitter are 1 ms. One seed each.
+
+| Link; pauses | Copied, MB/s | After 70 s of reads |
+| --- | --- | --- |
+| 1,200 Mbit/s; none, or 30% of the borrower's time | 40 to 50 | Complete within 40 s |
+| The same with pauses, 3 ms of round trip and 5 ms of jitter | 28 | Complete within 40 s |
+| 600 Mbit/s; 15% at all servers | 16 | 0.72 |
+| 480 Mbit/s; likewise | 5 | 0.83 |
+| 400 Mbit/s; none | 2 | Under a tenth is copied |
+
+**The cause there is the link.** A read-back shares the inbound link with the remote hits. At 600 Mbit/s, copying was allowed 90% of the time, and three times as many bytes in flight copied no more (1,115 against 1,137 MB).
+At 480 it yielded 40% of the time, and the larger limit copied a third more. Reads are then shed, so the market replaces lenders as slow, and the segments that move lose their replicas.
+Yielding for 4 or 15 s after a full link changed the misses in both directions, by less than the seed does. So nothing was changed: more copying would take the link from gets.
+A process that keeps over 60% of its CPUs busy copies nothing either, by design.

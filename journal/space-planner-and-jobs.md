@@ -129,7 +129,7 @@ twice the rate fails no get in five rows. The borrower's threads then wait for a
 **Demotion is limited for each segment, not for each byte.** Nothing is saturated: on 8 CPUs the workers take 2.3, maintenance 2.0 and transfers 1.0, and these threads wait for a CPU for another 1.7.
 Eight lenders instead of four add 8%, and idle CPUs that halt instead of polling 8%. Segments of 256 KiB instead of 1 MiB cut the rate to 0.63 GB/s. In a trace, loaders are blocked half of the time,
 with on average 2 uploads and 0.1 other demotions in progress, so neither the link nor the buffers are the limit. Each segment passes two grace periods and several wakeups, and an upload
-polls two to four times for its grace period. That these delays are the cause is a guess: no change has tested it.
+polls two to four times for its grace period. That these delays are the cause was a wrong guess: [it was the number of threads](maintenance-limits.md#demotion).
 
 **Carts cannot reach 2 network bytes for each one written** with the memory that the market buys (calculated). The first upload is 1, and remote hits are 0.35. Compacting a segment that is half garbage
 transfers 2 more for each byte freed. The limit needs segments that are 3/4 garbage, and the tenant holds only a third more than its live bytes. One run with replicas on, on a shared machine, measured 3.58, and 1.01 for writes that are never read.
