@@ -68,6 +68,13 @@ def test_migration_keeps_items_flags_and_ttls_and_the_way_back(fleet, memcached)
     assert copies.items() <= items.items() and len(copies) >= 0.99 * len(items)
 
 
+def test_status_does_not_show_copied_before_the_copy_is_complete(fleet, memcached):
+    assert connect_client(memcached.endpoint).set_many({f"cart:{index}": bytes(8000) for index in range(3000)}) == []
+    server = start_server(fleet, warm_from=memcached.address, warm_bandwidth="16KiB/s")
+    output = server.run_command("status").stdout
+    assert "Warming:  1 " in output and "copied" not in output
+
+
 def test_end_after_a_timeout_outlasts_a_crash_and_a_damaged_file_stops_the_start(fleet, memcached):
     source = connect_client(memcached.endpoint)
     assert source.set("cart", b"old")

@@ -78,7 +78,7 @@ std::string describe_warming(const FleetStatus& fleet) {
   states.reserve(shard_counts.size());
   for (const auto& [state, shard_count] : shard_counts)
     states.push_back(fmt::format("{} {}", shard_count, escape_control_characters(state)));
-  return fmt::format("Warming:  {}; {} items copied, {} at the sources, {} foreign writes\n",
+  return fmt::format("Warming:  {}; {} items transferred, {} at the sources, {} foreign writes\n",
                      fmt::join(states, ", "),
                      format_count(totals["copied_items"] + totals["read_through_hits"]),
                      format_count(totals["source_items"]), format_count(totals["foreign_writes"]));
