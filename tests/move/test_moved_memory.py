@@ -1,5 +1,9 @@
 """What a move does with a tenant's local and borrowed memory, under checked load and with faults."""
 
+import json
+import subprocess
+import time
+
 import pytest
 
 from faults.history_run import HistoryRun
@@ -8,6 +12,7 @@ from move.interrupted_moves import run_interrupted_moves
 from support.fleet import make_tenant
 from support.moves import add_server, move_tenant
 from support.processes import wait_until
+from support.text_connection import TextConnection
 from support.values import make_incompressible_value
 
 
@@ -59,6 +64,41 @@ def test_borrowed_pages_and_the_reservation_stay_through_moves_also_to_the_lende
         wait_for_items(first, destination, items)
     wait_until(lambda: is_ownership_exact(server.get_ledger() for server in fleet.servers), "exact ownership")
     fleet.wait_until_exact()
+
+
+@pytest.mark.xfail(strict=False, reason="the destination waits a quarter of lease_term for a lender")
+def test_move_keeps_the_pages_of_a_lender_that_pauses_for_less_than_a_lease_term(fleet):
+    first = add_server(fleet, "first", make_tenant("shop", "8MiB"))
+    second = add_server(fleet, "second")
+    lender = add_server(fleet, "lender", make_tenant("archive", "32MiB"))
+    fleet.start()
+    first.post_reservation("shop", "16MiB", "1h")
+    pages = wait_until(lambda: list_borrowed_pages(first), "remote pages")
+    lender.pause()  # `memtide move` would wait for its status.
+    headers = {"Memtide-Nonce": first.get_json("/v1/nonce")["nonce"], "Content-Type": "application/json"}
+    status, _ = first.send_request("/v1/move", "POST", json.dumps({"tenant": "shop", "to": "second"}), headers)
+    assert list_borrowed_pages(second if status == 200 else first) >= pages
+
+
+def test_times_keep_their_meaning_on_a_server_with_another_uptime(fleet):
+    prefix = ["unshare", "--map-root-user", "--time", "--monotonic", "40000000"]
+    if subprocess.run([*prefix, "true"]).returncode != 0:
+        pytest.skip("this machine does not allow time namespaces")
+    first = add_server(fleet, "first", make_tenant("shop", "8MiB", idle_timeout="1h"))
+    second = add_server(fleet, "second")
+    second.command_prefix = prefix
+    fleet.start()
+    start_time = time.monotonic()
+    first.post_reservation("shop", "8MiB", "1h")
+    assert first.connect("shop").set("cart", b"1", expire=3600)
+    connection = TextConnection(first.get_endpoint("shop"))
+    for source, destination in [(first, second), (second, first)]:
+        move_tenant("shop", source, destination)
+        status, lifetime, idle_time = connection.send_request(b"mg cart t l\r\n").split()
+        reserved_seconds = destination.get_tenant_status("shop")["reserved_seconds"]
+        max_seconds = time.monotonic() - start_time + 2  # The reply has whole seconds.
+        assert status == b"HD" and 0 <= int(idle_time[1:]) <= max_seconds
+        assert abs(3600 - int(lifetime[1:])) <= max_seconds and abs(3600 - reserved_seconds) <= max_seconds
 
 
 def start_with_gained_pages(fleet, **shop_keys):

@@ -112,17 +112,19 @@ def test_source_without_its_files_learns_of_the_move(fleet, servers):
     old_endpoint = source.get_endpoint("carts")
     move_tenant("carts", source, destination)
 
-    def start_without_files():
-        source.kill()
-        for path in fleet.directory.glob(f"{source.config_path.stem}.*.json"):
+    def start_without_files(server, seeds):
+        server.kill()
+        for path in fleet.directory.glob(f"{server.config_path.stem}.*.json"):
             path.unlink()
-        source.start()
+        server.config["node"]["seeds"] = [seed.peer_address for seed in seeds]
+        server.start()
 
-    start_without_files()
+    start_without_files(witness, [destination])  # The move itself informs it only asynchronously.
+    start_without_files(source, [witness])
     assert not is_listening(old_endpoint) and source.read_log().count("tenant_started") == 1
 
-    source.config["node"]["seeds"] = []  # It serves until the others contact it.
-    start_without_files()
+    fleet.wait_until_joined()
+    start_without_files(source, [])  # It serves until the others contact it.
     wait_until(lambda: not is_listening(old_endpoint), "the end of the second tenant")
     fleet.wait_until_joined()
     wait_until(lambda: list_tenants(source) == [], "the removal of the second tenant")

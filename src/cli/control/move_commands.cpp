@@ -51,6 +51,12 @@ Result<const RunningServer*> select_source(const ClientOptions& client, const Fl
         (!client.node.empty() && server.node.name != client.node))
       continue;
     if (server.node.name == options.destination) {
+      // A source reports its tenant until the other server has confirmed the arrival.
+      if (std::ranges::any_of(server.status.value("moves", json::array()), [&](const json& move) {
+            return move.at("tenant") == options.tenant && move.at("from") == server.node.name;
+          }))
+        return make_error("tenant {:?} is leaving server {:?}; try again later", options.tenant,
+                          server.node.name);
       is_at_destination = true;
       continue;
     }
