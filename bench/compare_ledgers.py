@@ -45,23 +45,24 @@ def count_max_borrowers(lent: set[Lease]) -> dict[str, int]:
 
 
 def compare_instants(instants: Iterable[list[Ledger]]) -> Iterator[dict[str, Any]]:
-    previous_mismatches: set[Lease] = set()
+    previous_mismatches: set[tuple[Lease, bool]] = set()
     previous_double_leases: set[tuple[Lease, Lease]] = set()
     for ledgers in instants:
         names = {ledger["incarnation"]: ledger["node"] for ledger in ledgers}
         lent = {lease for ledger in ledgers for lease in get_lent_pages(ledger)}
         borrowed = {lease for ledger in ledgers for lease in get_borrowed_pages(ledger)}
         one_sided = lent ^ borrowed
-        mismatches = {lease for lease in one_sided
+        # With its side, since one instant can fall into a lease's grant and the next into its return.
+        mismatches = {(lease, lease in lent) for lease in one_sided
                       if lease.lender_incarnation in names and lease.borrower_incarnation in names}
         double_leases = find_double_leases(borrowed)
         yield {
             "server_count": len(ledgers),
             "leased_pages": len(lent),
-            "unchecked_pages": len(one_sided - mismatches),
+            "unchecked_pages": len(one_sided) - len(mismatches),
             "new_mismatches": len(mismatches - previous_mismatches),
             "mismatches": Counter(f"{names[lease.lender_incarnation]} to {names[lease.borrower_incarnation]}"
-                                  for lease in mismatches & previous_mismatches),
+                                  for lease, _ in mismatches & previous_mismatches),
             "violations": find_violations(ledgers) + [
                 f"a page has two borrowers: {pair}" for pair in double_leases & previous_double_leases],
             **count_max_borrowers(lent),

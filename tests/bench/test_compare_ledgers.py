@@ -40,6 +40,10 @@ def test_a_lease_that_changes_during_one_instant_is_no_finding(tmp_path):
     assert record["new_mismatches"] == record["leased_pages"] == record["max_borrowing_servers"] == 1
 
 
+def test_a_grant_and_then_a_return_in_progress_are_no_finding(tmp_path):
+    assert compare_ledgers(tmp_path, LEAKED, [make_ledger("lender"), *EXACT[1:]])[0] == 0
+
+
 def test_a_lasting_mismatch_fails(tmp_path):
     exit_code, record = compare_ledgers(tmp_path, LEAKED, LEAKED)
     assert (exit_code, record["mismatches"]) == (1, {"lender to a": 1})
