@@ -4,6 +4,7 @@ import signal
 import socket
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -59,6 +60,24 @@ def test_open_connections_continue_through_the_move_and_upgrades(fleet):
     for connection in (text, TextConnection(endpoint), TextConnection(socket_path), TextConnection(new_endpoint)):
         assert connection.get_value(b"large") == large_value
     assert source.get_status()["moved_shards"][0]["forwarded_connections"] >= 5
+
+
+def test_old_address_accepts_connections_during_upgrades_of_the_new_home(fleet):
+    source, destination = start_pair(fleet)
+    endpoint = source.get_endpoint("carts")
+    move_tenant("carts", source, destination)
+
+    def connect_until_done(upgrade):
+        while not upgrade.done():
+            with socket.create_connection(endpoint, TIMEOUT_SECONDS) as connection:
+                connection.sendall(b"mn\r\n")
+                assert connection.recv(4) == b"MN\r\n"
+
+    with ThreadPoolExecutor(4) as executor:
+        for _ in range(12):
+            upgrade = executor.submit(destination.run_command, "upgrade")
+            list(executor.map(connect_until_done, [upgrade] * 3))
+            upgrade.result()
 
 
 def test_passwords_and_the_allow_list_keep_their_meaning(fleet):

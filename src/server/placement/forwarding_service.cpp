@@ -17,7 +17,11 @@ constexpr Duration kAdmissionTimeout = std::chrono::seconds(25);
 constexpr Duration kMinPollInterval = std::chrono::microseconds(500);
 constexpr int kWaitsPerPollInterval = 8;
 // An upgrade of the new home closes the connections that it has not admitted yet.
-constexpr int kMaxFailedAttempts = 2;
+constexpr int kMaxFailedAttempts = 3;
+// The upgraded program completes handshakes before it has its routes, and closes those connections
+// unanswered.
+constexpr Duration kStartTimeout = std::chrono::seconds(10);
+constexpr Duration kStartRetryInterval = std::chrono::milliseconds(10);
 
 constexpr Duration kSpareConnectTime = std::chrono::seconds(5);
 constexpr size_t kDescriptorsPerSpareConnection = 16;  // They come out of the peers' quarter.
@@ -102,6 +106,7 @@ ForwardingService::~ForwardingService() { set_routes({}); }
 void ForwardingService::set_routes(std::map<ShardId, ShardRoute> routes) {
   const std::scoped_lock lock(routes_->mutex);
   routes_->by_shard = std::move(routes);
+  routes_->is_published = true;
 }
 
 Result<> ForwardingService::prepare_forwarder(const ShardId& id) {
@@ -249,6 +254,7 @@ asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(
     return true;
   };
   follow_location(directory_.find_location(id));
+  const TimePoint start_deadline = Clock::now() + kStartTimeout;
   for (int failure_count = 0; failure_count < kMaxFailedAttempts;) {
     const auto socket = std::make_shared<TcpSocket>(co_await asio::this_coro::executor);
     std::optional<PeerSession> session = take_spare_connection(location.peer_address, *socket);
@@ -271,7 +277,12 @@ asio::awaitable<UniqueDescriptor> ForwardingService::connect_home(
         is_equal_mac(response->proof, exchange.compute_proof(route.secret, /*is_sender=*/false)))
       co_return UniqueDescriptor(exchange.release_descriptor());
     if (client.session.is_within_request()) break;  // It may have continued, and its state is of that cache.
-    if (!response || !follow_location(response->location)) ++failure_count;
+    if (!response && Clock::now() < start_deadline) {
+      asio::steady_timer timer(socket->get_executor());
+      co_await wait_for_timer(timer, kStartRetryInterval);
+    } else if (!response || !follow_location(response->location)) {
+      ++failure_count;
+    }
   }
   log_event(LogLevel::kWarning, "forwarding_failed", "tenant={:?} node={:?} peer={:?}", id.tenant,
             location.node, location.peer_address);
@@ -285,7 +296,7 @@ asio::awaitable<void> ForwardingService::admit_connection(std::shared_ptr<Routes
   PeerExchange exchange(std::make_shared<TcpSocket>(std::move(socket)), std::move(session),
                         kAdmissionTimeout);
   std::optional<Request> request = co_await exchange.receive_message<Request>();
-  if (!request) co_return;
+  if (!request || !routes->is_published) co_return;
   const TimePoint start_time = Clock::now();
   shift_idle_time(request->client, start_time.time_since_epoch());
   ShardRoute route = routes->find_route(request->id);

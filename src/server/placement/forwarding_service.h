@@ -12,6 +12,7 @@
 // Thread-safe, but only one thread at a time may call the methods that change it.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -85,7 +86,8 @@ class ForwardingService {
     ShardRoute find_route(const ShardId& id);
     bool is_reclaiming(const ShardId& id);
 
-    uint32_t node_hash = 0;  // Constant.
+    uint32_t node_hash = 0;                  // Constant.
+    std::atomic<bool> is_published = false;  // set_routes() has been called.
     std::mutex mutex;
     std::map<ShardId, ShardRoute> by_shard;
     std::set<ShardId> reclaiming_shards;
