@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "frontend/connection/worker.h"
 
 namespace memtide {
@@ -87,6 +88,8 @@ bool ConnectionGroup::try_move_connection(Entry& entry, TimePoint now) {
 }
 
 void ConnectionGroup::handle_events(Entry& entry, uint32_t events) {
+  // With thousands of active connections, a turn would otherwise miss the cache on each line of `entry`.
+  prefetch_range(&entry, 0, sizeof(entry));
   const TimePoint now = worker_.get_state().poll_time;
   entry.connection.record_events(events, now);
   if (!entry.activity_hook.is_linked()) active_entries_.push_back(entry);
