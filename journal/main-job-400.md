@@ -1,3 +1,154 @@
+# The main job on 400 machines, at 18fdf52f
+
+The questions: with [drains](overloaded-borrower.md), uploads that no slow lender stops, and fewer lenders for each server, does run 1's fleet read at most 0.65 of trading off, with no failed get? Only the full size has a borrower
+with 300 lenders to choose from, the market's scarcity among 500 buyers, and the slowest of 100 surging machines.
+
+Measured on real processes, once, in about 220 core-hours. The fleet, the workload and the method are those of [50790213](#the-main-job-on-400-machines-at-50790213), below. Trading off ran afterwards on the same 100 surging machines.
+**The hosts stole 5% to 9% of their CPU, against 9% to 14% then,** and 2% to 5% in the run without trading. So part of each gain is the hosts', and the bounds on latency are about half as high.
+
+## Three commits
+
+| | | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Database reads, millions | 813c450 | 34.4 | 11.1 | 12.2 | 11.4 | 120.8 | 50.4 | 168.1 | 408 |
+| | 50790213 | 32.7 | 7.5 | 5.8 | 4.4 | 85.9 | 38.6 | 123 | 298 |
+| | 18fdf52f | 32.5 | 7.4 | 5.7 | 3.8 | 84.4 | 37.6 | 119 | **291** |
+| | Trading off | 52.8 | 23.1 | 22.9 | 22.5 | 105 | 55.6 | 145 | 427 |
+| | The limit | 32.4 | 7.1 | 4.8 | 3.2 | 82.7 | 29.9 | 64.6 | 225 |
+| Failed gets, millions | 813c450 | 1.8 | 3.1 | 5.3 | 5.8 | 44.7 | 8.6 | 79.5 | 149 |
+| | 50790213 | 0 | 0 | 0 | 0 | 0 | 0 | 3.6 | 3.6 |
+| | 18fdf52f | 0 | 0 | 0 | 0 | 0 | 0 | 0.009 | **0.009** |
+| p99 of the median surging machine, ms | 813c450 | 32 | 37 | 323 | 145 | 2,450 | 1,020 | 2,250 | |
+| | 50790213 | 19 | 20 | 25 | 25 | 49 | 39 | 289 | |
+| | 18fdf52f | 13 | 15 | 22 | 18 | **38** | 30 | **129** | |
+| | Its bound | 26 | 23 | 26 | 26 | 33 | 34 | 57 | |
+| Of the 90% one | 813c450 | 2,060 | 2,850 | 3,050 | 3,120 | 6,780 | 3,460 | 2,920 | |
+| | 50790213 | 100 | 95 | 91 | 123 | 149 | 104 | 1,393 | |
+| | 18fdf52f | 47 | 40 | 46 | 62 | 68 | 54 | **182** | |
+| | Its bound | 66 | 91 | 80 | 68 | 69 | 66 | 86 | |
+
+## The targets, and their obstacles
+
+| Target | Result | What stands in the way |
+| --- | --- | --- |
+| No failed get | **Missed:** 9,037 in `triple_load`, on one machine | It lost 39% of its CPU. Another lost 40% and failed none. Without trading, none failed at up to 47%. A starved borrower still spends [half a core more](overloaded-borrower.md#what-stands-in-the-way) than a local cache. |
+| Reads at most 0.65 of trading off; the limit is 0.53 | **Missed:** 0.68, which is 13 million too many | `triple_load` has 54 of the 66 million above the limit: see below. |
+| 90% of the optimum's gain before `triple_load` | Met: 90.6% | |
+| p99 within its bound | **Missed** in `triple_load`, and by the median machine in `second_wave`. Met in the 11 other cases. | In `triple_load`, the workers run on 0.85 cores and wait for 0.98, and a request takes 31 ms on average. A drain starts only after 200 ms of late requests. Starting sooner costs reads. |
+| No wrong value | Met, in 1.9 billion gets | |
+| No double lease, and exact ownership | The final audit was exact on all 400 servers. | Ledgers and floors were not sampled during this run, nor was the time to exact ownership. [The large job](main-job-1000.md) has both. |
+
+Of the excess in `triple_load`, about 28 million are [the division of memory](main-job-division.md). About 15 million are shedding, without which the reads would be 0.645. That is extrapolated: 8.3 million gets were shed, and a machine missed 1.03 million plus 1.85 for each.
+A shed get costs more than its own read, since its item is filled at home and may be evicted there.
+
+| Fifths of the surging machines, by shed gets | Shed, thousands | Misses, thousands | Uploads, MB/s | CPU stolen, % |
+| --- | --- | --- | --- | --- |
+| First | 31 | 1,075 | 90 | 7 |
+| Third | 84 | 1,178 | 81 | 8 |
+| Last | 145 | 1,311 | 56 | 15 |
+
+So both open targets are limits of the surging machine's CPU: the server takes 1.40 cores, the tunnel and the kernel 1.08, the load 0.59, and the hosts 0.38. Fewer lenders did not lower the tunnel's share, which was 1.09. No machine's uploads stalled: the least were 18 MB/s, under shedding.
+
+## The report of 18fdf52f
+
+| Tenants of running servers | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 45 | 20 | 20 | 20 | 45 | 25 | 25 | 200 |
+| Gets | 349M | 155M | 155M | 155M | 349M | 212M | 460M | 1.84G |
+| Database reads | 32.5M | 7.44M | 5.74M | 3.83M | 84.4M | 37.6M | 119M | 291M |
+| Of these, on surging machines | 32.3M | 7.37M | 5.68M | 3.78M | 84.3M | 33.5M | 119M | 286M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 9.04k | 9.04k |
+| Database reads with trading off | 52.8M | 23.1M | 22.9M | 22.5M | 105M | 55.6M | 145M | 427M |
+| Of these, failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| The limit: the optimum, with no fault | 32.4M | 7.11M | 4.77M | 3.24M | 82.7M | 29.9M | 64.6M | 225M |
+| Not counted: failed gets of paused servers | 0 | 0 | 3.06M | 0 | 0 | 0 | 0 | 3.06M |
+
+| Database reads by kind of tenant | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| busy | 99.7k | 32.4k | 27.2k | 22.3k | 37.7k | 15.1k | 12k | 246k |
+| checkout | 26.2k | 4.01k | 2.22k | 1.22k | 1.09k | 4.09M | 243k | 4.36M |
+| cold | 111k | 39.6k | 34.5k | 29.8k | 53.8k | 23.7k | 20.2k | 313k |
+| storefront | 32.3M | 7.37M | 5.68M | 3.78M | 84.3M | 33.5M | 119M | 286M |
+
+| Latency, ms | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gets of surging machines: p50 / p99 | 2.02 / 38.3 | 3.83 / 65.5 | 4.26 / 57.1 | 4.52 / 44.6 | 3.83 / 60.3 | 4.92 / 48.8 | 27.5 / 203 |
+| With trading off | 0.25 / 5.44 | 0.25 / 5.57 | 0.25 / 5.70 | 0.26 / 4.78 | 0.26 / 4.65 | 0.26 / 3.24 | 0.36 / 5.18 |
+| p99 of half / 90% / the last of them | 13.2 / 46.7 / 199 | 15.3 / 40.4 / 331 | 21.8 / 45.6 / 224 | 18.1 / 62.4 / 220 | 38.3 / 68.2 / 440 | 29.6 / 54.0 / 191 | 129 / 182 / 1963 |
+| Their remote reads: mean | 3.31 | 3.34 | 3.19 | 3.25 | 3.89 | 3.99 | 6.83 |
+| Their bare round trip: p50 / p99 | 2.39 / 19.7 | 2.39 / 29.1 | 2.46 / 27.0 | 2.52 / 22.8 | 2.59 / 22.3 | 2.65 / 22.8 | 4.39 / 30.7 |
+| Gets of other machines: p50 / p99 | 0.32 / 5.05 | 0.38 / 5.18 | 0.41 / 5.57 | 0.41 / 5.57 | 0.37 / 6.62 | 0.38 / 6.23 | 0.41 / 5.31 |
+
+| Busy connections of the fastest 90% of surging machines | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean count on a machine | 10.5 | 15.3 | 16.0 | 16.5 | 14.3 | 16.5 | 19.8 |
+| % executing | 5.98 | 3.96 | 3.67 | 3.47 | 4.70 | 3.83 | 4.96 |
+| % free_slot | 0.00 | 0 | 0 | 0 | 1.74 | 0.07 | 0.73 |
+| % pending_write | 0.01 | 0.00 | 0.01 | 0.00 | 0.05 | 0.02 | 1.44 |
+| % remote_read | 71.2 | 78.5 | 79.4 | 80.0 | 69.6 | 75.6 | 49.4 |
+| % worker_queue | 22.8 | 17.5 | 17.0 | 16.5 | 23.9 | 20.5 | 43.4 |
+
+| Surging machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 39.6 / 7.20 / 0.00 | 33.4 / 6.02 / 0.00 | 33.5 / 5.18 / 0.00 | 33.3 / 5.23 / 0.00 | 29.7 / 4.89 / 0.00 | 29.4 / 5.05 / 0.00 | 13.3 / 9.48 / 0.00 |
+| Cores of the server / the load / the rest | 0.95 / 0.52 / 0.61 | 0.99 / 0.46 / 0.91 | 1.00 / 0.44 / 0.96 | 0.98 / 0.43 / 1.00 | 1.15 / 0.48 / 0.95 | 1.11 / 0.46 / 1.02 | 1.40 / 0.59 / 1.08 |
+| Cores running / runnable: acceptor | 0.01 / 0.03 | 0.01 / 0.04 | 0.01 / 0.04 | 0.01 / 0.04 | 0.01 / 0.05 | 0.01 / 0.05 | 0.01 / 0.08 |
+| Cores running / runnable: admin | 0.01 / 0.00 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.01 | 0.01 / 0.02 |
+| Cores running / runnable: control | 0.03 / 0.03 | 0.03 / 0.04 | 0.04 / 0.04 | 0.04 / 0.04 | 0.05 / 0.06 | 0.05 / 0.06 | 0.08 / 0.14 |
+| Cores running / runnable: maintenance | 0.07 / 0.10 | 0.06 / 0.09 | 0.06 / 0.09 | 0.05 / 0.08 | 0.20 / 0.23 | 0.15 / 0.23 | 0.31 / 0.53 |
+| Cores running / runnable: page-transfers | 0.05 / 0.09 | 0.03 / 0.07 | 0.03 / 0.07 | 0.03 / 0.07 | 0.11 / 0.23 | 0.09 / 0.21 | 0.15 / 0.49 |
+| Cores running / runnable: worker | 0.78 / 0.52 | 0.85 / 0.68 | 0.85 / 0.70 | 0.85 / 0.70 | 0.77 / 0.80 | 0.80 / 0.82 | 0.85 / 0.98 |
+| Tenants' peer traffic sent / received, MB/s | 24.2 / 14.4 | 11.2 / 21.6 | 10.9 / 24.7 | 9.70 / 28.2 | 56.5 / 32.3 | 38.3 / 28.6 | 77.5 / 46.8 |
+| Borrowers' reads / writes, MB/s | 0.00 / 0.00 | 0.00 / 0 | 0.00 / 0 | 0.00 / 0 | 0.00 / 0.00 | 0.00 / 0.00 | 0.00 / 0.00 |
+| Control / gossip traffic sent, kB/s | 6.51 / 4.29 | 7.44 / 4.25 | 8.18 / 5.42 | 8.30 / 5.42 | 8.12 / 4.55 | 8.87 / 4.47 | 7.80 / 4.53 |
+| Thousand gets/s | 54.2 | 54.3 | 54.2 | 54.2 | 54.2 | 54.3 | 153 |
+| Machines with failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 1.00 |
+
+| Other machines, mean | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| CPU idle / stolen / waiting for disk, % | 63.6 / 5.66 / 0.01 | 53.4 / 6.18 / 0.01 | 50.3 / 6.14 / 0.01 | 49.8 / 5.99 / 0.01 | 53.7 / 5.64 / 0.01 | 49.1 / 5.36 / 0.00 | 45.4 / 4.66 / 0.01 |
+| Cores of the server / the load / the rest | 0.15 / 0.08 / 0.38 | 0.18 / 0.07 / 0.54 | 0.19 / 0.07 / 0.59 | 0.19 / 0.07 / 0.60 | 0.18 / 0.07 / 0.55 | 0.21 / 0.09 / 0.61 | 0.22 / 0.08 / 0.68 |
+| Cores running / runnable: acceptor | 0.01 / 0.02 | 0.01 / 0.02 | 0.01 / 0.03 | 0.01 / 0.03 | 0.01 / 0.03 | 0.01 / 0.03 | 0.01 / 0.04 |
+| Cores running / runnable: admin | 0.01 / 0.00 | 0.01 / 0.00 | 0.01 / 0.00 | 0.01 / 0.01 | 0.01 / 0.00 | 0.01 / 0.01 | 0.01 / 0.01 |
+| Cores running / runnable: control | 0.02 / 0.01 | 0.02 / 0.01 | 0.02 / 0.02 | 0.02 / 0.01 | 0.02 / 0.01 | 0.02 / 0.02 | 0.02 / 0.02 |
+| Cores running / runnable: page-reads | 0.05 / 0.05 | 0.09 / 0.10 | 0.10 / 0.11 | 0.10 / 0.12 | 0.06 / 0.08 | 0.08 / 0.12 | 0.09 / 0.14 |
+| Cores running / runnable: page-transfers | 0.01 / 0.02 | 0.01 / 0.01 | 0.01 / 0.02 | 0.01 / 0.01 | 0.03 / 0.05 | 0.02 / 0.05 | 0.04 / 0.10 |
+| Cores running / runnable: worker | 0.06 / 0.05 | 0.05 / 0.07 | 0.05 / 0.08 | 0.05 / 0.08 | 0.05 / 0.07 | 0.07 / 0.11 | 0.06 / 0.12 |
+| Tenants' peer traffic sent / received, MB/s | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0.00 / 0.00 | 0.00 / 0.00 |
+| Borrowers' reads / writes, MB/s | 5.02 / 8.16 | 7.42 / 3.79 | 8.82 / 3.89 | 9.88 / 2.18 | 11.0 / 18.9 | 9.65 / 12.8 | 15.7 / 25.9 |
+| Control / gossip traffic sent, kB/s | 1.35 / 4.10 | 1.11 / 4.04 | 1.27 / 5.24 | 1.05 / 5.20 | 0.97 / 4.34 | 1.15 / 4.26 | 1.14 / 4.38 |
+| Thousand gets/s | 8.33 | 8.34 | 8.32 | 8.33 | 8.33 | 10.9 | 10.9 |
+| Machines with failed gets | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+| The slowest 10% of surging machines / the others | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 110 / 19.1 | 191 / 18.6 | 145 / 23.3 | 136 / 23.3 | 153 / 41.4 | 118 / 31.7 | 998 / 131 |
+| A slower machine: CPU stolen, % | 23.7 / 5.34 | 31.3 / 3.16 | 24.7 / 2.95 | 21.5 / 3.39 | 16.9 / 3.55 | 21.1 / 3.25 | 21.1 / 8.19 |
+| CPU idle, % | 29.7 / 40.7 | 21.0 / 34.8 | 23.2 / 34.7 | 25.8 / 34.1 | 23.7 / 30.4 | 22.3 / 30.1 | 10.7 / 13.6 |
+| More work: thousand gets/s | 54.2 / 54.2 | 54.3 / 54.3 | 54.2 / 54.3 | 54.3 / 54.2 | 54.3 / 54.2 | 54.4 / 54.3 | 153 / 153 |
+| More work: thousand remote hits/s | 4.18 / 4.43 | 7.35 / 9.12 | 8.03 / 10.2 | 9.62 / 11.1 | 5.09 / 5.90 | 7.25 / 8.33 | 9.33 / 17.1 |
+| A fault: lost probes, % | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Waiting for others: remote read, ms | 7.58 / 2.92 | 12.7 / 2.69 | 9.50 / 2.92 | 7.05 / 2.94 | 6.72 / 3.67 | 7.86 / 3.59 | 9.66 / 6.68 |
+| Largest wait | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | remote_read / remote_read | worker_queue / remote_read |
+
+| Memory of the fleet | spike | steady | rack_loss | healed | second_wave | donor_surge | triple_load |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Borrowed / idle at the end, GiB | 54.2 / 40.9 | 72.4 / 21.3 | 81.1 / 9.59 | 90.2 / 2.77 | 96.1 / 0.02 | 88.0 / 0.00 | 86.1 / 0.01 |
+| Lease requests refused, % | 0.08 | 0.37 | 3.38 | 1.32 | 64.7 | 87.6 | 79.2 |
+| Hits that were remote, % on surging machines | 9.36 | 17.7 | 19.4 | 20.9 | 16.4 | 20.1 | 15.5 |
+| % of misses: evicted | 0.02 | 0.18 | 0.30 | 0.54 | 1.73 | 24.6 | 54.2 |
+| % of misses: lender_lost | 0 | 0 | 5.57 | 8.31 | 0.00 | 0 | 0.00 |
+| % of misses: recalled | 0 | 0 | 0.00 | 0.01 | 0.00 | 0.11 | 0.14 |
+| % of misses: unavailable | 0.31 | 4.27 | 11.0 | 6.37 | 0.19 | 0.48 | 7.20 |
+| % of misses: unknown | 99.7 | 95.5 | 83.1 | 84.8 | 98.1 | 74.8 | 38.5 |
+
+| Machines | Half / 90% / the last |
+| --- | --- |
+| Joined, s after the last server's start | 1.08 / 1.40 / 2.02 |
+| First remote page, s into the surge | 6.25 / 6.50 / 6.50 |
+| Half of its peak of remote memory, s into the surge | 40.5 / 51.2 / 92.8 |
+| Peak RSS of the server, MiB | 944 / 1091 / 1103 |
+
 # The main job on 400 machines, at 50790213
 
 The questions: does run 1's fleet, unchanged from 813c450's, now read at most 0.65 of trading off with no failed get, and what is its largest wait? Only the full size has a borrower with

@@ -1,6 +1,6 @@
 # Demotion and the cleaner's budget under overload
 
-The questions, which [the run on 400 machines](main-job-400.md) left: how many of the reads in `triple_load` does the cleaner's budget cost, and do fewer gets fail if a tenant
+The questions, which [the run on 400 machines](main-job-400.md#the-main-job-on-400-machines-at-50790213) left: how many of the reads in `triple_load` does the cleaner's budget cost, and do fewer gets fail if a tenant
 stops demoting while its connections shed? One machine cannot answer them, because the tunnels' CPU time and the hosts' pauses decide when the budget and the shedding apply.
 
 **The answers: the budget costs 0.013 of the reads without trading on loopback, and at most 0.027. Stopping demotion does not end the failed gets.** A third cause appeared: uploads can stop almost entirely.

@@ -5,6 +5,7 @@ the tunnels' cost and the hosts' scheduling decide both.
 
 **The answers.** A failed get spends its 2 s in the client, and about 50 ms in the server. The server regulated its own latency to `read_timeout`, which is where the client's limit of unanswered requests holds it
 anyway. And shedding saved no CPU, since each shed get caused a fill and a demotion. The new rule shortens the client's queue to a half or a third. **A machine that loses over half of its CPU still fails gets,** and one without trading does not.
+[On 400 machines](main-job-400.md), failed gets fell from 3.6 million to 9,037.
 
 Measured on real processes, in 45 core-hours. The fleet is `main-job 32` on 16 machines of 4 cores: 8 surge, and 8 have three lenders each. A run has 28 s of fill, 18 s of `triple_load`, and 12 s in which a real-time
 process takes 35% of each core (40% in one series). The hosts stole another 0% to 64%. Variants ran at once, and rotated over the machines. 18 of 208 runs have no result, mostly because a starved machine's prefill ended late, so the table lacks the worst machines.
