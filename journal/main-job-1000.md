@@ -54,11 +54,22 @@ Both references are extrapolated from 12 servers on loopback, where no get faile
 
 Four servers on one machine repeat it, with `load_3x` for 25 s, `load_10x` for 12 s, and a link of 12 ms with 4 ms of jitter. Of about 6 million gets, 1.02 and 0.94 million failed at fc85e0bd, and none with trading off.
 With 93008d97, which sheds until the client's queue is empty and came after this run, 0.41 and 0.73 million still failed.
+Below `read_timeout`, only a saturated worker counts as overloaded, and these waited for lenders. `AClientAtItsLimitIsShedWhileTheWorkerWaitsForLenders` is the expected failure.
 
 **Slow lenders' memory goes unused.** From `load_2x` on, the borrowed memory fell from 15.8 to 14.0 GiB, while the storefronts evicted and at most 0.1 GiB was offered as idle.
 132 lenders each got back 60 or more of their 370 pages. The three that were inspected had recalled none, and received no lease request for 30 s.
-That matches the rule that borrowers leave a slow lender, which then suspends its lending. The rule should need idle pages elsewhere, and there were almost none. The step that returns pages without a replacement was not found.
-The miss ratio was 11.0% in `recovery`, against 9.7% in `after`.
+The miss ratio was 11.0% in `recovery`, against 9.7% in `after`. In `load_2x`, the surging servers returned 10,778 pages and borrowed 4,184.
+From then to the end, 153 storefronts lost 4,057 pages, often whole leases, and no lease of theirs grew. Three rules combine:
+
+1. One idle page in any offer lets a borrower leave a slow lender and report it (`has_other_idle_pages`). A large fleet almost always has such an offer.
+2. The pages there then count as recalled, so `return_pending_recall_pages` returns at once as many as the tenant has free, without a replacement.
+   An evicting cache has free pages briefly when its uploads lag behind a burst: up to 11 of 313 in `memtide-sim`. An eviction blocks further partial returns, but each newly slow lender ends that block.
+3. The reports suspend the lender's grants, and each further one extends the suspension. It then advertises no idle pages, and `may_lend` stays 1, so no metric shows the unused pages.
+
+`EvictingBorrowersKeepThePagesThatTheyCannotReplace` is the expected failure: with one idle page elsewhere, 17 of a lender's 48 pages are unused after 25 s, and without it none.
+The run kept no trades, so the share of step 2 in the 11% is not measured. With production caches in `memtide-sim` and step 1 forced, it returned only 4 of 384 pages for one slow lender.
+Step 3 also strands the pages that were replaced before the idle memory ran out: 40 of 320 in a simulation with four pausing lenders.
+A fix would require enough idle pages for the whole lease in step 1, and exclude slow lenders from step 2. Neither has been tried.
 
 **Unexplained:** one lending server evicted 176 items in `load_10x`, although all of its tenants fit their sizes. No get asked for them afterwards. Its metrics were summed over the tenants, so it is not known whether a rightful sale took them.
 
@@ -70,6 +81,7 @@ On an idle core, a server with ten empty tenants pauses for 35 ms, and with full
 `upgrade --fleet` takes the servers in turn, which does not fit a short sale. It ran for 15 s during `recovery`, and upgraded 48 servers at 0.29 s each. The commands of the `upgrade` phase took 423 s in sum.
 So 1,000 servers would take 5 to 14 minutes (extrapolated), against 30 s by racks. That time is tolerable. The larger problem is that it starts only if every server answers, stops at the first refusal,
 and begins again with the first server when it is repeated. On 400 machines, six had broken links.
+`test_a_repeated_fleet_upgrade_resumes_at_the_failed_server` is the expected failure.
 
 ## Wrong guesses
 

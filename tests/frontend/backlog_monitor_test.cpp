@@ -163,5 +163,13 @@ TEST_F(BacklogMonitorTest, AClientWithALowLimitIsShed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 150ms), "max_delay");
 }
 
+// Known issue: a request waits for 32 ms. Below the read timeout, only a saturated worker shows an overload.
+TEST_F(BacklogMonitorTest, AClientAtItsLimitIsShedWhileTheWorkerWaitsForLenders) {
+  is_worker_saturated_ = false;
+  const Duration max_delay = run_client(60'000, 1600, 5s);
+  EXPECT_EQ(take_shed_count(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 150ms), "max_delay");
+}
+
 }  // namespace
 }  // namespace memtide

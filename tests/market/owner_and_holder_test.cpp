@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "tests/market/test_fleet.h"
 
 namespace memtide {
@@ -88,6 +90,47 @@ TEST(SlowReplacementTest, ShortNoticeBuysTheReplacementsOnlyOnce) {
   EXPECT_LE(measure_purchases_in_drain(4s, 3), 1);  // It spreads its first requests over all three.
   const double purchase_factor = measure_purchases_in_drain(4s, 12);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(purchase_factor, 1), "purchase_factor");
+}
+
+// Two evicting tenants borrow all pages of server 2, and then report it as slow every second. At the first
+// report, each has 12 free pages. Returns by how many pages the lender's leases have shrunk after 25 s.
+uint32_t count_unused_pages_at_slow_lender(uint32_t other_idle_pages) {
+  constexpr size_t kLender = 2;
+  constexpr uint32_t kLendablePages = kTestTenantPages - kTestFloorPages;
+  TestFleet fleet;
+  const std::array borrowers{&fleet.add_tenant(0, 1, kLendablePages / 2),
+                             &fleet.add_tenant(1, 1, kLendablePages / 2)};
+  for (TestTenant* borrower : borrowers) borrower->set_traffic(1000, make_uniform_keys(128));
+  fleet.add_empty_tenant(kLender);
+  fleet.run_for(15s);
+  fleet.reload_tenant(fleet.add_empty_tenant(3), [&](TenantSettings& settings) {
+    settings.floor_pages = kTestTenantPages - other_idle_pages;
+  });
+  fleet.run_for(3s);
+  EXPECT_EQ(fleet.get_status(kLender).lent_pages, kLendablePages);
+
+  for (TestTenant* borrower : borrowers) borrower->evict_pages(12);
+  fleet.run_for(20ms);
+  const Incarnation lender = fleet.get_status(kLender).node.incarnation;
+  for (int second = 0; second < 25; ++second) {
+    for (TestTenant* borrower : borrowers) {
+      borrower->reset_statistics();
+      fleet.run_step(borrower->get_server_index(), [&](Tracker& tracker, TimePoint now) {
+        tracker.on_lender_event(lender, LenderEvent::kSlow, now);
+      });
+    }
+    fleet.run_for(1s);
+  }
+  for (const TestTenant* borrower : borrowers) EXPECT_GT(borrower->get_evicted_pages(), 0);
+  return kLendablePages - fleet.get_status(kLender).lent_pages;
+}
+
+// Expected to fail: one idle page elsewhere lets both borrowers leave. They return their free pages without
+// replacements, and their reports keep the lender from granting those again.
+TEST(SlowLenderMarketTest, EvictingBorrowersKeepThePagesThatTheyCannotReplace) {
+  EXPECT_EQ(count_unused_pages_at_slow_lender(0), 0);
+  const uint32_t unused_pages = count_unused_pages_at_slow_lender(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unused_pages, 1), "unused_pages");
 }
 
 TEST(TenantIdleAgeTest, CartsLendTheirEmptyPagesAndKeepTheirIdleItems) {

@@ -34,6 +34,8 @@ class TestTenant {
   void set_traffic(uint32_t gets_per_second, KeySource keys);
   // Stores `page_count` pages of new keys, which no miss precedes, within `duration`.
   void start_writes(uint32_t page_count, Duration duration);
+  // Evicts `page_count` pages ahead of need, as a cache does when its uploads lag behind a burst.
+  void evict_pages(uint32_t page_count) { evict_items(items_.size() - (page_count * kItemsPerPage)); }
   void set_min_local_pages(uint32_t page_count) { usage_.min_local_pages = page_count; }
   // From now on, the reports ask for a replica of each remote page.
   void enable_replicas() { uses_replicas_ = true; }

@@ -130,6 +130,23 @@ def test_a_fleet_upgrade_stops_at_the_first_failure(fleet):
     assert "Nothing has changed" in first.run_command("upgrade", "--fleet", expected_code=2).stderr
 
 
+@pytest.mark.xfail(reason="`upgrade --fleet` does not skip the servers that already run their installed program",
+                   raises=AssertionError, strict=True)
+def test_a_repeated_fleet_upgrade_resumes_at_the_failed_server(fleet):
+    first, second = start_servers(fleet, "a", "b")
+    install_memtide(first)
+    second.program.unlink()
+
+    def upgrade_fleet():
+        result = first.run_command("upgrade", "--fleet", "--json", expected_code=None)
+        return [upgrade["node"] for upgrade in json.loads(result.stdout)["upgraded"]]
+
+    if (upgraded_nodes := upgrade_fleet()) != ["a"]:
+        pytest.fail(f"the first run must upgrade only server a, but upgraded {upgraded_nodes}")
+    install_memtide(second)
+    assert upgrade_fleet() == ["b"]
+
+
 def test_the_uptime_continues(fleet):
     [server] = start_servers(fleet, "home")
     connection = store_cart(server)
