@@ -151,9 +151,9 @@ std::vector<MoveId> PlacementManager::run_due_work() {
 }
 
 void PlacementManager::exchange_with_random_member(TimePoint now) {
-  const bool is_due =
-      adopted_digest_ != 0 && (now < change_time_ + kExchangeInterval || now >= next_exchange_time_);
-  if (!is_due && directory_->has_exchanged()) return;
+  const bool has_exchanged = directory_->has_exchanged();
+  if (has_exchanged && adopted_digest_ == 0) return;
+  if (now < next_exchange_time_ && (!has_exchanged || now >= change_time_ + kExchangeInterval)) return;
   std::vector<MemberSnapshot> members =
       control_.run_task([](const Context& context) { return context.tracker.get_members(); });
   members.erase(members.begin());
@@ -161,7 +161,9 @@ void PlacementManager::exchange_with_random_member(TimePoint now) {
     return !member.is_member() || member.node.page_bytes != file_.node.page_bytes;
   });
   if (members.empty()) return;
-  next_exchange_time_ = now + kExchangeInterval;
+  // Retries back off, since their handshakes could keep overloaded peers from finishing any in time.
+  retry_interval_ = std::min(2 * retry_interval_, kExchangeInterval);
+  next_exchange_time_ = now + (has_exchanged ? kExchangeInterval : retry_interval_);
   exchange_directory({members[generate_secret() % members.size()].node.peer_address});
 }
 

@@ -116,7 +116,8 @@ class PlacementManager final : public PlacementHost {
   uint64_t adopted_digest_ = 0;  // Of the directory.
   TimePoint spare_deadline_;
   TimePoint next_exchange_time_;
-  TimePoint change_time_;  // Of that digest.
+  Duration retry_interval_ = std::chrono::seconds(1);  // Until the first exchange has succeeded.
+  TimePoint change_time_;                              // Of that digest.
 
   mutable std::mutex snapshot_mutex_;
   std::shared_ptr<const Config> config_;  // Changes under both mutexes.
