@@ -14,3 +14,5 @@ Not measured: unpipelined writes, overwrites of borrowed items, which now read t
 A second measurement, 898d004 against 91f94fe, gave 1.7 to 2.3 times the CPU for pipelined writes and 1.3 for pipelined `mg`. The VM's host was
 busy in two runs of the new build and one of the old; the first pair, which was quiet, gave 1.3 to 1.6. In H4's script the slowest get took 66 to 79 ms,
 against 1,037 to 4,956 ms.
+
+The database reads of the workloads with scarce memory, against 898d004, are in [scarce idle memory](scarce-idle-memory.md#cliff-and-batch_and_sale-on-quiet-cpus).

@@ -409,8 +409,8 @@ At 0d6ae28f on EPYC, against the better of memcached 1.6.47 and Valkey 9.1, thre
 | 16 `incr` | 1.3 | 1.13 (0.98-1.62) | 1.9 | The cache lines of the four locks and records move between the two workers: about 13% of the profile. Against memcached on Xeon it is 1.30 (1.21-1.57). |
 | Unpipelined get; set; mix | 1.15 | 1.04; 1.22; 0.91 | 1.28; 1.49; 1.23 | 76% is in the kernel, with the two calls that the null server makes. 6% waits for the bucket and the record, in turn. Another series had 1.01 for sets. |
 | Connect, get, set, close | 0.95 | 0.87 (0.76-0.93) | 1.30 | `send`, `close`, `recvmsg` and `accept4` take 58%. The acceptor thread takes 17%, of which 11 points would go with accepting on the workers. That needs a `Listener` that workers share, with rounds and holds, and was not built. |
-| 5,000 connections | 0.95 | 0.83 (0.80-1.08) | 1.49 | Equal to memcached. Valkey, with one thread, is cheaper. Not profiled. |
-| 4 KB: get; set | 0.95 | 0.94; 0.87 | 1.10; 1.40 | Not profiled. Compressible: 0.97 and 0.78. Sets are 0.95 and 0.91 of memcached. |
+| 5,000 connections | 0.95 | 0.83 (0.80-1.08) | 1.49 | Equal to memcached. Valkey, with one thread, is cheaper. [Profiled below](#many-connections-and-4-kb-values). |
+| 4 KB: get; set | 0.95 | 0.94; 0.87 | 1.10; 1.40 | Sets pay for the cleaner, [see below](#many-connections-and-4-kb-values). Compressible: 0.97 and 0.78. Sets are 0.95 and 0.91 of memcached. |
 | Compressible 100 B: get; set | 0.95 | 1.03; 0.95 | | |
 
 **A tenth of the peak load.** CPU as a share of memcached's with the same threads, in three runs. The p99 was 0.91 to 1.01 of memcached's.
@@ -453,3 +453,34 @@ On Xeon, one run each, before the rebase onto 81ed5efb.
 | Eight busy connections after half of 2,000 have closed | 52% on the busier of two workers |
 | Seven patterns of plain use; an urgent byte | No key missing; both replies |
 | The 17 scripts of W2, W6, W7, R1, L1, L13 and L14 | 15 held beside compilers. One of W6 timed out in its setup, and one of L13 hung without output, [as it has before](item-retention-check.md). Both held alone. |
+
+### Many connections, and 4 KB values
+
+Measured at 5210d8dc on Xeon, with two workers, in five alternating runs of 0.7 s. Cells are medians, in thousand keys per CPU second. The VM has no hardware counters, so the profiles are by timer.
+
+| Case | memtide | memcached | Valkey | memtide's CPU for each request, in us: workers + other threads |
+| --- | --- | --- | --- | --- |
+| 64 connections, 90% get | 126 | 122 | 117 | 7.9 + 0 |
+| 5,000 connections, 90% get | 100 | 102 | 80 | 9.3 + 0 |
+| Get 4 KB; compressible | 115; 146 | 107; 147 | 108; 131 | 8.6 + 0; 6.8 + 0 |
+| Set 4 KB; compressible | 111; 119 | 132; 135 | 131; 152 | 8.2 + 0.9; 7.6 + 0.8 |
+
+**System calls are not the difference.** With 5,000 connections and with 4 KB values, all three servers make one read and one send for each request. `epoll_wait` takes 3% of each profile, and 5% to 7% with 5,000 connections.
+
+**5,000 connections.** From 64 connections to 5,000, the workers' share in user space rises from 25% to 31%, while memcached's stays at 20% and Valkey's at 30%. The added samples are in the functions that first touch
+each part of a connection's state, which has 2,448 bytes and is no longer in the cache. Valkey's lead on EPYC does not occur on Xeon, and was not profiled there.
+
+| Prefetching that state when its socket has an event (a5b35b99), by itself | Keys per CPU second, against before | Share in user space |
+| --- | --- | --- |
+| 5,000 connections, 14 pairs of runs; 7 later pairs | 1.11 (0.93-1.41); 1.06 (0.86-1.33) | From 32% to 28% |
+| 64 connections, 14 pairs | 1.02 (0.72-1.16) | 25%, unchanged |
+
+In the later pairs the row went from 0.92 of memcached to 0.98 (0.86-1.23). It was not measured again on EPYC, where that gain would give 0.88 to 0.92 of Valkey (extrapolated).
+
+**Idle connections cost a request nothing.** A server with 5,000 idle connections beside 64 busy ones serves 1.00 (0.76-1.29) times the keys per CPU second of one without them, in 14 pairs. Their profiles have 24% and 25% in user space.
+
+**4 KB gets** equal the better peer here. The kernel takes 74%, and the only copy in user space 3%.
+
+**4 KB sets miss the target because of the log.** The peers reuse the memory of the replaced value, whereas a log has to be cleaned. A set takes 9.1 us against Valkey's 7.6, and 0.9 us of that difference is outside the workers:
+listing and checking records is 2.6% of the profile, choosing segments 2.1%, and copying survivors 1.4%. Without any cleaning the two rows would be 0.92 and 0.89 of Valkey (extrapolated). The rest is spread over the workers,
+where no function in user space has over 2.5%. Compression is not the cause: compressible values take no more CPU than random ones. No small change was found.

@@ -155,3 +155,42 @@ Measured at 46988500, all five at once on a loaded machine. The first row is the
 - **`near_fit` pays its 8% for the protection of unread writes,** which are 30% of one group's requests. That corrects the earlier finding that no protection explains it.
 - **`batch_and_sale` pays about 4% for that protection,** and more is unexplained. It depends on the load: four runs beside two others read 195 to 208. The market before the correction read 203 to 215 in the same runs.
 - **No protection explains the 11% of `cliff`** on real processes, although it does on exact LRU caches. Its runs differ by more than that, and the cause was not found.
+
+## `cliff` and `batch_and_sale` on quiet CPUs
+
+Measured at 5210d8dc with one load generator for both commits. They ran at the same time, each on four reserved CPUs, which they swapped after each run. Cells are thousands of reads: the median and the range.
+
+| | Runs | `cliff` | Its short loop | Its long loop | `batch_and_sale` | Its batch job |
+| --- | --- | --- | --- | --- | --- | --- |
+| 898d004 | 6 | 184 (180-195) | 45 | 64 | 189 (186-193) | 69 |
+| 5210d8dc | 6 | 241 (223-392) | 62 | 108 | 202 (197-213) | 82 |
+| No protection | 3; 7 | 229 (223-796) | 63 | 90 | 205 (193-210) | 89 |
+| No request deferred | 4 | | | | 207 (200-210) | 92 |
+| First copies not spread | 3 | 228 (211-244) | 60 | 85 | 201 (199-212) | 84 |
+| 898d004, with 3 MiB more in the fleet | 4 | 180 (178-180) | 44 | 62 | | |
+| 5210d8dc, likewise | 4 | 197 (183-209) | 63 | 60 | | |
+
+**The gaps are real: 31% and 7%.** Load did not cause them, and neither does protection, which corrects the 4% above. The other tenants read about the same at both commits. The time series show four mechanisms.
+
+1. **The long loop no longer fits, which costs about 45 thousand.** The other tenants are at their floors, so the loops share 272 pages. At 898d004 the long one has no miss with 155. Now it needs 156 or 157, and is left 154 or 155, since the short one
+   keeps 117 instead of 115. With 3 MiB more in the fleet, this part is gone. Two additions of this release account for 0.8 of a page in the long loop and 1.0 in the short one (calculated): 16 bytes of directory for each borrowed
+   record, and three more slots in reserve for remote compaction. Without that reserve alone, three simulated seeds read 5 to 11 thousand less.
+2. **Both loops get a part of the first idle pages, which costs 17 thousand.** They start to borrow 70 ms apart. At 898d004 the short loop took nearly all, 138 to 145 pages, in 8 of 10 runs, and fitted on its first pass. Now it has 57 to 104
+   of the 115 that it needs, and evicts 22 thousand items instead of 2, while the long loop's pages earn nothing either. A first pass looks like a scan, so no price tells them apart. Spreading was the wrong guess, and the change that split them was not found.
+3. **The batch job gets its pages about half a second later, which costs 13 thousand.** During its first pass it holds 48 to 51 pages instead of 58 to 65, since the busy tenants have taken 4 to 8 idle ones beyond their size. Three seconds after its start it has
+   65 to 93 instead of 105 to 133, so it evicts 43 thousand items instead of 32. From then on both commits divide the memory alike. None of the three variants removes the delay, and its rule was not found.
+4. **A loop that almost fits can miss every get.** That is the 392 and the 796: 2 of 16 runs, and none of 10 at 898d004. See below.
+
+### An open bug: the fallback to LRU sustains itself
+
+The eviction policy falls back to LRU when its sampled LRU hits more than the cache. If a loop fits that estimate and just exceeds the real cache, LRU evicts each item shortly before its read. The estimate still hits, so the regret
+is renewed in every epoch. In both real runs the tenant's pages stayed the same while it missed nearly all gets, until the sale ended.
+
+| Simulated `cliff` | Epochs in the fallback, of those above 100 MiB | Thousands of reads | Without the fallback |
+| --- | --- | --- | --- |
+| Seed 16 | 63 of 90 | 285 | 239 |
+| Seed 3, no request deferred | 76 of 103 | 309 | 236 |
+| Seeds 4 to 18, but 16 | 3 to 9 | 204 to 265 | |
+
+The real runs were not traced, so their cause is inferred from these. A remedy would be to ignore the regret that accrues during a fallback, since it then measures the estimate's error. That changes the guard of every workload, and was not tried.
+The bug has no test of its own: `memtide-sim run bench/workloads/tuning/cliff.toml --seed 16` shows it at 5210d8dc.
