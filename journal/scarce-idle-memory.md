@@ -193,4 +193,4 @@ is renewed in every epoch. In both real runs the tenant's pages stayed the same 
 | Seeds 4 to 18, but 16 | 3 to 9 | 204 to 265 | |
 
 The real runs were not traced, so their cause is inferred from these. A remedy would be to ignore the regret that accrues during a fallback, since it then measures the estimate's error. That changes the guard of every workload, and was not tried.
-The bug has no test of its own: `memtide-sim run bench/workloads/tuning/cliff.toml --seed 16` shows it at 5210d8dc.
+Its expected failure, in `tests/sim/test_loops.py`, runs seed 16.

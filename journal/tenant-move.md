@@ -99,3 +99,18 @@ The checker had a false alarm too. If `get k k` returns one value, it credited t
 - The source's other tenants wait for the snapshot too, since a worker frees the chains of a connection that closes.
 - The pause grows with the index, by about 45 ms for each GB on 8 cores, and with the chains, as an upgrade's does.
 - A tenant that changes faster than the link copies is refused, and not slowed down.
+
+## Between machines
+
+The question, which one machine cannot answer: do the rate and the pause hold over a real link, between hosts with their own clocks, with borrowed pages at a third?
+
+Measured at 458fd936 on three virtual machines of 4, 4 and 2 cores. A tenant of 8 GiB with 1.28 GiB borrowed from the third had 560,000 items of 16 KB. It moved to an empty server, back, and there again,
+while one client on the third incremented a counter at the address that it left.
+
+| Move | Copy, GB/s | Pause, ms | Slowest request, ms | Sampled items with their value and TTL |
+| --- | --- | --- | --- | --- |
+| 1 | 0.24 | 127 | 134 | 5,600 of 5,600 |
+| 2 | 0.27 | 124 | 129 | All |
+| 3 | 0.26 | 150 | 164 | All |
+
+One bare TCP connection between the same two machines carried 0.24 GB/s, so the link is the limit. No increment was lost or repeated, the reservation stayed, and the audit was exact.
