@@ -1,6 +1,7 @@
-# The regression matrix of 0.4.0, against 813c450
+# The regression matrix of 0.4.0, against 813c450 and the baseline
 
-Measured on real processes, on a VM with 32 AMD EPYC cores: five rows at a time, on 6 CPUs each. Cells are medians of three
+The first section has the release, and the others the builds before it, oldest first.
+Measured on real processes, on a VM with 32 AMD EPYC cores: unless stated, five rows at a time, on 6 CPUs each. Cells are medians of three
 alternating runs. No run had a wrong value or a failed audit. [regression-matrix.md](regression-matrix.md) has the method and its limits.
 
 ```sh
@@ -9,6 +10,211 @@ memtide-bench matrix --build old=OLD/build/bin --build new=build/bin --repeats 3
 
 Latencies are in ms, CPU in seconds, and RSS and peer bytes in MiB. `off` is the new build without trading. `static` is memcached 1.6.18, whose RSS is low because it never
 touches the memory of the nearly empty lenders.
+
+## The release, at 93008d97
+
+Three alternating runs of each build, with six rows at a time on 5 CPUs each, and the demo alone on 2 more. Ratios are those of the medians, with the geometric mean and the range over the rows.
+93008d97 failed no get and no write. The commits between it and the release change moves, configuration, a prefetch of connection state and one condition of demotion; they were not measured here.
+
+| Against | Workloads | Reads | p99 | CPU |
+| --- | --- | --- | --- | --- |
+| 813c450 | Demo | 1.00 | 0.84 | 1.09 |
+|  | 17 rows | 0.87 (0.42 to 1.10) | 0.19 (0.002 to 2.05) | 1.03 (0.57 to 2.00) |
+|  | The 10 in which 813c450 fails no get | 1.00 (0.92 to 1.04) | 0.83 (0.28 to 2.05) | 0.92 (0.57 to 1.15) |
+|  | The other 7 | 0.71 (0.42 to 1.10) | 0.024 (0.002 to 0.087) | 1.22 (0.83 to 2.00) |
+| f18d829 | Demo | 0.83 | 1.22 | 1.71 |
+|  | 17 rows | 0.96 (0.63 to 1.17) | 0.73 (0.072 to 4.41) | 1.82 (1.42 to 3.22) |
+
+**During the comparison with f18d829, the host withheld a quarter of the CPU time that the VM asked for.** The builds alternated, but those p99 are mostly the host's, and CPU times and the reads under overload are too high.
+The host was quiet during the comparison with 813c450.
+
+### Against 813c450
+
+Cells have the median and the range. RSS, peer bytes and failed gets are medians.
+
+| Row | Build | Reads | p99, ms | CPU, s | Failed gets | RSS, MiB | Peer MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `demo` | 813c450 | 30,426 (30,424 to 30,463) | 3.2 (2.7 to 3.4) | 13.5 (13.2 to 14.5) | 0 | 625 | - |
+|  | 93008d97 | 30,450 (30,430 to 30,561) | 2.7 (2.4 to 2.8) | 14.7 (14.6 to 15.1) | 0 | 660 | - |
+| `roomy` | 813c450 | 102,296 | 2.2 (2.1 to 2.2) | 13.9 (13.8 to 14.1) | 0 | 909 | 568 |
+|  | 93008d97 | 102,296 | 4.5 (4.3 to 4.5) | 15.6 (15.4 to 15.9) | 0 | 926 | 707 |
+| `full` | 813c450 | 135,559 (134,995 to 139,127) | 3.5 (3.4 to 3.7) | 20.6 (19.7 to 20.7) | 0 | 387 | 1,536 |
+|  | 93008d97 | 135,552 (134,540 to 135,792) | 3.2 (2.6 to 10) | 18.6 (18.5 to 18.8) | 0 | 400 | 1,144 |
+| `one_connection` | 813c450 | 39,417 (39,000 to 43,078) | 2.0 (1.8 to 2.1) | 8.6 (8.3 to 8.9) | 0 | 383 | 416 |
+|  | 93008d97 | 39,086 (38,720 to 39,192) | 1.4 (1.3 to 1.6) | 9.9 (9.9 to 10.0) | 0 | 396 | 370 |
+| `pool` | 813c450 | 39,050 (38,991 to 39,527) | 1.4 | 15.8 (15.3 to 15.8) | 0 | 383 | 510 |
+|  | 93008d97 | 39,480 (38,927 to 39,565) | 1.2 (1.2 to 1.3) | 14.8 (14.3 to 14.8) | 0 | 394 | 390 |
+| `values_200b` | 813c450 | 285,508 (277,999 to 288,648) | 2.6 | 18.4 (18.0 to 18.7) | 0 | 383 | 428 |
+|  | 93008d97 | 298,297 (294,439 to 301,186) | 3.3 (2.5 to 3.3) | 19.3 (19.2 to 19.4) | 0 | 395 | 379 |
+| `values_200kb` | 813c450 | 2,818 (2,784 to 2,879) | 10 (7.8 to 11) | 16.0 (15.5 to 16.3) | 0 | 387 | 3,053 |
+|  | 93008d97 | 2,822 (2,778 to 2,855) | 2.8 (2.7 to 2.9) | 9.1 (8.8 to 9.4) | 0 | 398 | 2,319 |
+| `json_2kb` | 813c450 | 66,199 (66,198 to 66,223) | 3.6 (3.3 to 4.3) | 25.2 (24.4 to 27.6) | 0 | 255 | 135 |
+|  | 93008d97 | 66,981 (66,937 to 67,113) | 1.8 (1.6 to 2.3) | 23.5 (22.3 to 24.1) | 0 | 276 | 249 |
+| `json_100kb` | 813c450 | 2,129 (2,129 to 2,148) | 4.0 (3.2 to 4.1) | 9.1 (8.2 to 9.1) | 0 | 232 | 481 |
+|  | 93008d97 | 2,116 (2,030 to 2,116) | 2.1 | 7.9 (7.8 to 8.1) | 0 | 251 | 517 |
+| `carts_100` | 813c450 | 232,943 (232,769 to 233,234) | 22 (19 to 46) | 25.4 (25.3 to 25.6) | 0 | 586 | 2,022 |
+|  | 93008d97 | 242,697 (240,224 to 244,811) | 33 (29 to 34) | 23.6 (23.2 to 24.5) | 0 | 597 | 1,417 |
+| `carts_300` | 813c450 | 312,285 (306,042 to 313,368) | 2,517 (2,382 to 2,584) | 32.5 (32.1 to 33.0) | 183,166 | 598 | 4,652 |
+|  | 93008d97 | 258,044 (257,311 to 260,455) | 220 (145 to 237) | 27.0 (26.6 to 27.3) | 0 | 630 | 2,658 |
+| `link_jitter` | 813c450 | 438,512 (430,555 to 451,275) | 3,255 (3,188 to 3,322) | 14.2 (13.5 to 14.7) | 279,513 | 788 | 374 |
+|  | 93008d97 | 294,008 (292,688 to 294,112) | 87 (85 to 87) | 18.5 (18.1 to 18.7) | 0 | 799 | 1,090 |
+| `link_jitter_single` | 813c450 | 439,719 (436,570 to 443,030) | 2,315 | 12.7 (12.5 to 12.8) | 286,816 | 785 | 376 |
+|  | 93008d97 | 294,289 (294,052 to 294,772) | 153 (149 to 162) | 13.9 (13.1 to 14.0) | 0 | 797 | 1,084 |
+| `link_500mbit` | 813c450 | 333,740 (327,338 to 340,469) | 2,450 (2,450 to 2,517) | 21.0 (19.9 to 21.3) | 77,204 | 790 | 631 |
+|  | 93008d97 | 301,862 (301,237 to 302,603) | 5.4 (5.4 to 6.1) | 22.2 (22.2 to 22.6) | 0 | 788 | 663 |
+| `link_100mbit` | 813c450 | 133,198 (131,593 to 135,604) | 5,167 (5,033 to 5,302) | 7.7 (7.6 to 8.2) | 119,043 | 342 | 81 |
+|  | 93008d97 | 80,832 (77,410 to 81,101) | 76 (67 to 93) | 13.7 (13.6 to 14.3) | 0 | 352 | 142 |
+| `pausing_host` | 813c450 | 1,786,709 (1,751,596 to 1,791,097) | 3,456 (3,389 to 3,724) | 11.9 (11.8 to 12.7) | 1,665,905 | 787 | 326 |
+|  | 93008d97 | 743,923 (741,475 to 755,956) | 125 (118 to 178) | 23.8 (23.5 to 24.1) | 0 | 808 | 1,734 |
+| `neighbor` | 813c450 | 102,500 (101,468 to 102,509) | 91 (89 to 100) | 19.8 (19.8 to 20.1) | 0 | 416 | 2,195 |
+|  | 93008d97 | 94,075 (92,853 to 94,623) | 95 (63 to 112) | 17.1 (16.0 to 17.2) | 0 | 434 | 2,837 |
+| `overload` | 813c450 | 151,997 (138,307 to 165,751) | 2,517 (2,382 to 2,718) | 37.3 (34.8 to 37.7) | 67,631 | 404 | 5,082 |
+|  | 93008d97 | 167,532 (166,968 to 168,609) | 70 (57 to 70) | 33.5 (33.2 to 33.8) | 0 | 447 | 5,253 |
+
+| Worse | By | Reason |
+| --- | --- | --- |
+| Reads of `overload` | 10% | Probably gets that are shed and so read the database, where 813c450 queues them for 2.5 s and fails 68,000. [Reserves and garbage](#after-the-fixes-at-272836f) also take 8% of the memory. The shares were not measured. At 272836f the row had 153,000 reads. |
+| Reads of `values_200b` | 4% | The directories take 6% of the tenant's memory, as at 272836f |
+| Reads of `carts_100`, `json_2kb` | 4%, 1% | As at 272836f: probably survivors that are dropped under load, and values that are demoted plain. `carts_100` transfers 30% less. Not broken down. |
+| p99 of `roomy` | 4.5 ms against 2.2 | Replicas: they [added 2 ms](#replicas-off-and-on-at-d6ee1f2) at d6ee1f2 |
+| p99 of `carts_100`, `values_200b`, `neighbor` | 33, 3.3 and 95 ms against 22, 2.6 and 91 | The ranges overlap |
+| CPU of `roomy` | 12% | Mostly replicas: without them it is 8% lower, in the table below |
+| CPU of `one_connection`, the demo, `values_200b` | 15%, 9%, 5% | Not found. Turning replicas off changes the first two by only 1% and 3%. |
+| CPU and peer bytes of the `link_*` rows and `pausing_host` | Up to 2 and 5 times | They serve the 77,000 to 1.7 million gets that 813c450 fails |
+| Peer bytes of `roomy`, `neighbor`, `json_2kb`, `json_100kb` | 24%, 29%, 84%, 7% | Replicas in `roomy`. The others were so with replicas off at d6ee1f2 too, and were not broken down. |
+| RSS | Up to 43 MiB, mostly 10 to 20 | Not examined. It is about 10 MiB higher than at 29adb33 without trading too, so that part is not the remote tier's. |
+
+The references of the same runs, as `off` / `static`:
+
+| Row | Reads | p99, ms | CPU, s |
+| --- | --- | --- | --- |
+| `roomy` | 233,627 / 256,842 | 0.6 / 0.6 | 7.9 / 6.7 |
+| `full` | 226,588 / 254,801 | 0.5 / 0.6 | 8.6 / 7.7 |
+| `one_connection` | 78,926 / 84,989 | 0.3 / 0.3 | 6.4 / 6.3 |
+| `pool` | 78,876 / 84,997 | 0.7 / 0.5 | 10.0 / 8.1 |
+| `values_200b` | 582,863 / 627,621 | 0.6 / 0.6 | 9.3 / 11.4 |
+| `values_200kb` | 5,142 / 5,821 | 0.8 / 0.4 | 4.4 / 1.6 |
+| `json_2kb` | 107,902 / 150,643 | 0.9 / 0.8 | 18.9 / 5.1 |
+| `json_100kb` | 3,111 / 4,770 | 1.1 / 0.3 | 7.6 / 1.4 |
+| `carts_100` | 335,111 / 366,169 | 1.3 / 0.7 | 13.1 / 10.1 |
+| `carts_300` | 298,743 / 322,609 | 3.8 / 0.8 | 15.0 / 9.2 |
+| `link_jitter` | 341,184 / 347,566 | 0.9 / 0.9 | 9.9 / 9.3 |
+| `link_jitter_single` | 340,912 / 348,143 | 0.5 / 0.5 | 5.7 / 5.0 |
+| `link_500mbit` | 341,046 / 349,376 | 0.9 / 0.9 | 10.7 / 9.4 |
+| `link_100mbit` | 101,507 / 101,649 | 0.5 / 0.4 | 9.1 / 6.5 |
+| `pausing_host` | 954,762 / 986,905 | 14 / 14 | 18.0 / 20.6 |
+| `neighbor` | 144,086 / 159,570 | 2.3 / 2.0 | 7.6 / 4.5 |
+| `overload` | 315,179 / 304,346 | 1.5 / 0.9 | 24.8 / 19.3 |
+
+With all systems at once, three demos had 30,431 to 30,446 reads in `fleet`, 228,918 to 229,337 in `off`, 263,644 to 264,695 in `static` and 39,320 to 39,636 in `pooled`. The optimum is 30,415.
+
+### Against the baseline, f18d829
+
+The baseline runs every row, under the release's `memtide-bench`. A wrapper script deletes `shutdown_timeout` and `idle_age`, which it does not know, from each configuration. Another one sets `replicas = "off"` for 93008d97.
+The host was busy, as noted above.
+
+| Row | Build | Reads | p99, ms | CPU, s | Failed gets |
+| --- | --- | --- | --- | --- | --- |
+| `demo` | f18d829 | 36,825 (35,958 to 37,124) | 17 (8.2 to 17) | 12.8 (11.7 to 14.3) | 0 |
+|  | 93008d97 | 30,438 (30,430 to 30,523) | 20 (11 to 33) | 21.9 (21.6 to 22.1) | 0 |
+|  | replicas off | 30,431 (30,415 to 30,437) | 8.8 (7.3 to 11) | 21.3 (18.8 to 21.3) | 0 |
+| `roomy` | f18d829 | 102,296 (102,296 to 103,267) | 9.8 (8.2 to 41) | 8.9 (7.9 to 9.2) | 0 |
+|  | 93008d97 | 102,296 | 9.6 (7.3 to 12) | 16.6 (15.6 to 16.6) | 0 |
+|  | replicas off | 102,296 (102,296 to 122,095) | 14 (11 to 68) | 15.2 (15.0 to 15.6) | 0 |
+| `full` | f18d829 | 123,664 (118,914 to 132,684) | 22 (21 to 121) | 10.9 (9.8 to 10.9) | 0 |
+|  | 93008d97 | 145,191 (136,146 to 152,086) | 44 (18 to 224) | 16.7 (16.2 to 17.5) | 0 |
+| `one_connection` | f18d829 | 39,457 (38,913 to 42,703) | 9.0 (7.5 to 14) | 5.6 (5.5 to 6.0) | 0 |
+|  | 93008d97 | 38,383 (38,252 to 38,998) | 6.8 (1.6 to 7.9) | 10.4 (10.3 to 10.5) | 0 |
+|  | replicas off | 38,236 (38,193 to 39,194) | 11 (4.0 to 19) | 10.3 (9.3 to 10.6) | 0 |
+| `pool` | f18d829 | 41,574 (41,348 to 41,830) | 7.3 (1.8 to 9.3) | 11.7 (11.7 to 11.8) | 0 |
+|  | 93008d97 | 39,951 (39,607 to 40,715) | 10 (6.9 to 36) | 16.6 (15.8 to 16.7) | 0 |
+| `values_200b` | f18d829 | 271,644 (266,947 to 307,019) | 6.8 (6.8 to 8.2) | 12.0 (11.0 to 12.1) | 0 |
+|  | 93008d97 | 299,475 (296,885 to 301,642) | 13 (4.7 to 118) | 19.6 (17.4 to 19.8) | 0 |
+|  | replicas off | 297,981 (297,412 to 304,979) | 14 (13 to 340) | 16.6 (15.6 to 17.9) | 0 |
+| `values_200kb` | f18d829 | 2,833 (2,800 to 2,846) | 23 (8.5 to 39) | 7.5 (7.2 to 8.8) | 0 |
+|  | 93008d97 | 2,879 (2,848 to 3,162) | 14 (7.4 to 45) | 12.8 (12.7 to 13.1) | 0 |
+| `json_2kb` | f18d829 | 103,241 (102,604 to 107,192) | 16 (15 to 48) | 8.8 (8.3 to 9.2) | 0 |
+|  | 93008d97 | 67,043 (66,979 to 67,138) | 11 (9.0 to 18) | 28.3 (27.3 to 30.0) | 0 |
+| `json_100kb` | f18d829 | 3,340 (3,322 to 3,356) | 15 (14 to 24) | 5.8 (5.5 to 6.1) | 0 |
+|  | 93008d97 | 2,110 (2,034 to 2,162) | 60 (53 to 64) | 11.6 (10.4 to 12.4) | 0 |
+| `carts_100` | f18d829 | 246,879 (238,412 to 263,270) | 104 (23 to 998) | 11.8 (10.8 to 12.6) | 0 |
+|  | 93008d97 | 241,074 (233,249 to 247,341) | 100 (48 to 331) | 22.5 (19.9 to 22.8) | 0 |
+|  | replicas off | 249,111 (241,470 to 264,233) | 195 (95 to 212) | 21.9 (20.4 to 22.1) | 0 |
+| `carts_300` | f18d829 | 252,625 (251,735 to 279,941) | 1,762 (1,594 to 2,181) | 16.7 (14.8 to 16.9) | 0 (0 to 67,728) |
+|  | 93008d97 | 276,344 (265,864 to 277,100) | 170 (149 to 390) | 26.1 (24.7 to 26.5) | 0 |
+| `link_jitter` | f18d829 | 291,567 (290,674 to 293,535) | 38 (38 to 49) | 10.9 (9.8 to 11.3) | 0 |
+|  | 93008d97 | 295,352 (295,264 to 295,742) | 118 (102 to 123) | 19.5 (19.5 to 20.6) | 0 |
+|  | replicas off | 294,986 (294,977 to 295,328) | 98 (83 to 116) | 19.8 (19.7 to 20.7) | 0 |
+| `link_jitter_single` | f18d829 | 293,025 (290,731 to 297,945) | 432 (102 to 524) | 8.0 (8.0 to 8.4) | 0 |
+|  | 93008d97 | 294,307 (294,056 to 294,621) | 187 (174 to 199) | 16.7 (15.2 to 17.0) | 0 |
+| `link_500mbit` | f18d829 | 305,443 (299,376 to 308,936) | 81 (54 to 85) | 11.4 (11.2 to 12.1) | 0 |
+|  | 93008d97 | 307,811 (307,240 to 312,620) | 29 (23 to 33) | 22.3 (21.8 to 22.4) | 0 |
+| `link_100mbit` | f18d829 | 101,625 (101,237 to 102,764) | 153 (123 to 153) | 7.4 (7.0 to 7.6) | 0 |
+|  | 93008d97 | 80,416 (80,159 to 80,690) | 87 (72 to 93) | 14.9 (14.7 to 15.0) | 0 |
+| `pausing_host` | f18d829 | 846,160 (814,613 to 945,592) | 2,097 (2,097 to 2,131) | 14.8 (14.7 to 15.0) | 136,351 (107,591 to 282,376) |
+|  | 93008d97 | 805,283 (764,888 to 819,481) | 203 (178 to 306) | 25.8 (25.2 to 25.8) | 0 |
+| `neighbor` | f18d829 | 95,641 (94,811 to 96,755) | 41 (18 to 187) | 10.9 (10.9 to 11.0) | 0 |
+|  | 93008d97 | 96,784 (95,194 to 98,842) | 182 (136 to 216) | 18.8 (18.6 to 19.0) | 0 |
+| `overload` | f18d829 | 218,372 (171,112 to 233,246) | 2,248 (2,248 to 2,315) | 21.1 (20.4 to 22.6) | 136,480 (64,480 to 159,704) |
+|  | 93008d97 | 250,787 (235,204 to 262,463) | 162 (87 to 398) | 31.4 (29.8 to 32.0) | 0 |
+|  | replicas off | 249,541 (248,206 to 268,383) | 149 (114 to 224) | 31.3 (30.5 to 31.9) | 0 |
+
+The release takes more CPU than the baseline in every row, and has more reads in `full` (17%), `overload` (15%), `values_200b` (10%) and `carts_300` (9%). Its p99 is 3 to 4 times as high in `link_jitter`, `json_100kb` and `neighbor`.
+None of that was broken down. On the quiet host the release had 135,552, 167,532, 298,297 and 258,044 reads in those four rows, so it probably sheds more on a busy one.
+The baseline does not compress, which explains the `json_*` rows. The CPU time is no regression of this release: 813c450 takes about as much.
+
+### The suites and the traces
+
+Reads on loopback, in one run on a quiet host and one on the busy host. `static` ran only in the latter. * marks `held-out`. The manual leaves out the two controls, which have no gain to capture.
+
+| Workload | Reads | On the busy host | Against d68d1a3 | Static | Optimum | `fleet` / static | Gain captured |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `large_values` | 2,348 | 2,298 | -1.8% | 27,498 | 2,100 | 0.085 | 99% |
+| `cliff` | 191,656 | 227,459 | -1.2% | 1,089,428 | 126,099 | 0.176 | 93% |
+| `one_sale` | 114,250 | 114,250 | -0.1% | 554,316 | 114,250 | 0.206 | 100% |
+| `small_values` | 678,524 | 678,524 | 0.0% | 2,646,516 | 678,524 | 0.256 | 100% |
+| `batch_and_sale`* | 203,804 | 205,555 | +1.3% | 719,464 | 139,961 | 0.283 | 89% |
+| `drifting_hot_set` | 315,910 | 310,598 | +4.7% | 1,017,393 | 284,843 | 0.311 | 96% |
+| `drifting_feeds`* | 162,664 | 161,834 | +1.4% | 465,911 | 155,155 | 0.349 | 98% |
+| `concentrated_idle` | 172,569 | 173,841 | 0.0% | 487,776 | 172,566 | 0.354 | 100% |
+| `three_loops`* | 459,394 | 430,734 | -2.7% | 1,146,457 | 435,464 | 0.401 | 97% |
+| `successive_surges` | 242,950 | 242,465 | +2.8% | 593,931 | 218,453 | 0.409 | 93% |
+| `donor_surge` | 281,137 | 282,915 | +4.4% | 674,675 | 246,950 | 0.417 | 92% |
+| `remote_tier` | 304,094 | 306,037 | +5.2% | 727,010 | 308,773 | 0.418 | 101% |
+| `rolling_peaks`* | 168,128 | 168,758 | -0.6% | 382,692 | 165,640 | 0.439 | 99% |
+| `mixed_fleet` | 330,539 | 330,709 | -0.1% | 715,137 | 323,022 | 0.462 | 98% |
+| `mass_spike` | 455,543 | 450,805 | +1.4% | 974,828 | 444,672 | 0.467 | 98% |
+| `ticket_release`* | 187,711 | 187,472 | +0.1% | 382,933 | 187,469 | 0.490 | 100% |
+| `carts` | 392,342 | 393,816 | +1.2% | 797,973 | 379,625 | 0.492 | 97% |
+| `scan` | 535,524 | 534,788 | +0.1% | 965,433 | 534,788 | 0.555 | 100% |
+| `correlated_spike` | 256,441 | 257,427 | +0.1% | 414,015 | 254,526 | 0.619 | 99% |
+| `near_fit`* | 74,721 | 75,319 | +0.1% | 100,972 | 61,249 | 0.740 | 66% |
+| `no_idle_memory` | 226,604 | 223,989 | -8.9% | 285,965 | 232,472 | 0.792 | 111% |
+| `uneven_shortage`* | 254,958 | 254,554 | -12.5% | 311,258 | 271,867 | 0.819 | 143% |
+| `remote_tier_reference` | 282,406 | 283,442 | -4.4% | 315,763 | 308,773 | 0.894 | - |
+| `flat_curves`* | 616,161 | 615,999 | -1.0% | 641,479 | 627,052 | 0.961 | 175% |
+| `compulsory_misses`* | 155,825 | 155,789 | 0.0% | 155,860 | 155,994 | 1.000 | - |
+| `write_mostly` | 16,073 | 16,155 | +2.8% | 15,905 | 14,191 | 1.011 | -10% |
+
+| Trace | Host | `fleet` | `off` | `static` | `pooled` | Optimum |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ecommerce` | Quiet | 73,571 | 378,887 | 424,936 | 92,819 | 67,338 |
+| | Busy | 81,105 | 383,474 | 420,173 | 91,427 | 67,338 |
+| `twitter` | Quiet | 497,669 | 556,587 | 667,255 | 532,741 | 497,669 |
+| | Busy | 498,268 | 556,850 | 649,771 | 532,483 | 497,669 |
+
+These are worse than at d68d1a3 in both runs, and their causes were not examined:
+
+- `ecommerce` has 9% more reads than the optimum, which it matched at d68d1a3 (0.165 and 0.164). One donor, `busy-0`, is worse off than in `static`.
+- `remote_tier`, `drifting_hot_set`, `donor_surge`, `successive_surges` and `write_mostly` have 3% to 5% more reads. `write_mostly` is now 1% above `static`.
+
+The Twitter ratio fell from 0.771 to 0.746 only because `static` read more: `fleet` is at the optimum at both commits.
+
+In `memtide-sim search --first-seed 3000000 --seeds 200` (simulated), all 197 workloads are within the first bound, which three exceeded before. The misses of the 67 that borrow are 0.93 of LRU's, and were 0.90.
+They transfer 2.2 bytes of pages for each byte written, and transferred 2.7.
+
+`memtide-sim market --servers 20` (simulated) gives 0.593 of the static reads for a sale of 10 minutes and 0.359 for an hour, and the central allocator 0.600 and 0.353. The sale of 4 hours was not repeated: an earlier build had 0.31 and 0.30.
+In one run of `bench/workloads/cache` on 2 CPUs, `sessions_among_pages` had 154,463 reads against `pooled`'s 159,948 (155,459 and 159,931 at d68d1a3), and the others none.
 
 ## All rows, at 29adb33
 

@@ -60,9 +60,9 @@ or a file in the repository, has a limited number of keys, and cannot carry a ve
 
 ## The figures in the manual
 
-The reads and p99 of "Over a network" in docs/benchmarks.md are those of 272836f, from [the comparison with 0.3.0](matrix-against-813c450.md).
+They are those of 93008d97. See [the comparison with 0.3.0 and the baseline](matrix-against-813c450.md#the-release-at-93008d97), and [all suites and traces](matrix-against-813c450.md#the-suites-and-the-traces).
 
-## The suites in the manual
+## The suites at d68d1a3
 
 One run of each at d68d1a3, on loopback; * marks `held-out`. Figures above 100% come from eviction that is better than the optimum's LRU.
 
