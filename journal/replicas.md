@@ -136,3 +136,14 @@ Simulated with `memtide-sim run --watch`: a borrower of 1 GiB loads 2.3 GiB, and
 At 480 it yielded 40% of the time, and the larger limit copied a third more. Reads are then shed, so the market replaces lenders as slow, and the segments that move lose their replicas.
 Yielding for 4 or 15 s after a full link changed the misses in both directions, by less than the seed does. So nothing was changed: more copying would take the link from gets.
 A process that keeps over 60% of its CPUs busy copies nothing either, by design.
+
+## Why a cut-off rack costs misses
+
+The question, which did not arise on one machine: which misses make the 1% to 2.8% of the worst second on 16 machines, at borrowers with complete replicas?
+
+Measured once at 458fd936, with the same benchmark and load, and the fault 150 s after the start. All six surviving borrowers were complete, and none lost an item. Their worst seconds had 0, 0.30%, 0.32%, 0.41%, 0.50%
+and 0.51% of misses, so the target held. Their p99 rose from 9 to 14 ms to 23 to 41 ms.
+
+Every miss was a failed read: 105 to 193 at each of five borrowers. No read or get was shed, which was my guess. Those five also had 27 to 60 overdue reads and 3 to 6 suspicions. The sixth had no overdue read,
+2 suspicions and no miss. The rack had two lenders, so the further suspicions suggest that the misses are deadlines at live lenders, perhaps as they take new replicas. I did not record which lenders those were.
+The hosts differ between runs, so this does not show that a change ended the earlier 2.8%.
