@@ -135,3 +135,15 @@ polls two to four times for its grace period. That these delays are the cause wa
 transfers 2 more for each byte freed. The limit needs segments that are 3/4 garbage, and the tenant holds only a third more than its live bytes. One run with replicas on, on a shared machine, measured 3.58, and 1.01 for writes that are never read.
 
 `src/cache/space` was not reduced.
+
+## A deadlock of the floor's rule and a waiting job
+
+`test_borrowers_resume_after_the_lender_fails_during_transfers` failed once with ASan: one borrower demoted nothing for 6 minutes. Copies of it, run side by side, showed all of that tenant's writers parked, in 2 of 48 runs.
+My first guesses were the suspension of demotion, a missing lease and starved handshakes. A dump of the planner's snapshot showed none of them:
+
+1. A demotion had no slot for its survivors. It waited, since a clean copy could be dropped.
+2. The items fitted the floor and had garbage, as after a lender's crash. So the planner would only compact, and dropped no clean copy.
+3. No compaction starts without a spare slot while another job copies.
+
+The rule of step 2 came with e2140365. It now yields while a job is blocked and no slot is on its way, so a clean copy is dropped. The other remedy, to stop that job's wait, would have evicted items that fit the floor.
+After the change, none of 108 runs stalled. One, at a load of 200, missed the copy's shortened limit of 9 s; the borrower that I inspected was still storing and uploading.

@@ -52,6 +52,21 @@ TEST(JobPlannerTest, AFullTenantEvictsOnlyOnceNothingElseFreesASlot) {
   EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kDropCleanCopy);
 }
 
+TEST(JobPlannerTest, ATenantWithinItsFloorDropsACleanCopyOnlyForAJobWithoutASlot) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  take_slots(snapshot, 4);
+  snapshot.fits_floor = snapshot.is_writer_waiting = true;
+  snapshot.clean_count = 1;
+  snapshot.findings.local_garbage_share = 0.4;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kCompactLocal);
+  snapshot.jobs = {.copying_count = 1, .demotion_count = 1, .local_gain = 1, .remote_gain = -1};
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kNone);
+  snapshot.jobs.blocked_count = 1;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kDropCleanCopy);
+  snapshot.log.reclaiming_slot_count = 1;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kNone);
+}
+
 TEST(JobPlannerTest, CompressionDoesNotDelayTheReleaseOfAnOverflowingTenant) {
   SpaceSnapshot snapshot = make_full_borrower();
   snapshot.findings.compression.has_work = true;

@@ -46,7 +46,11 @@ class Planner {
   // Writers get their slots from garbage and clean copies, so with no transfer.
   JobPlan plan_free_slot() const {
     if (!lacks_free_slots()) return {};
-    if (stays_local()) return plan_if(true, JobKind::kCompactLocal);
+    // A job without a slot waits for a clean copy to be dropped, and no compaction starts until it has ended.
+    const bool job_lacks_slot = snapshot_.jobs.blocked_count > 0 &&
+                                snapshot_.log.reclaiming_slot_count == 0 &&
+                                snapshot_.log.free_slot_count < Log::kSpareSlotCount;
+    if (stays_local() && !job_lacks_slot) return plan_if(true, JobKind::kCompactLocal);
     const bool has_time = !snapshot_.is_writer_waiting && snapshot_.release_count == 0;
     if (has_time && findings_.local_garbage_share >= kIdleGarbageShare && can_start(JobKind::kCompactLocal))
       return {JobKind::kCompactLocal};

@@ -91,7 +91,9 @@ SpaceSnapshot SpaceManager::take_snapshot() const {
   snapshot.findings.is_training = dictionary_maintainer_.is_training();
   JobTotals& totals = snapshot.jobs;
   for (const ActiveJob& job : jobs_) {
-    totals.copying_count += job.kind >= JobKind::kKeepReadItems && job.has_transfers ? 1 : 0;
+    const bool is_copying = job.kind >= JobKind::kKeepReadItems && job.has_transfers;
+    totals.copying_count += is_copying ? 1 : 0;
+    totals.blocked_count += is_copying && !job.is_running ? 1 : 0;
     totals.demotion_count += job.kind == JobKind::kDemote ? 1 : 0;
     totals.drop_count += job.kind == JobKind::kKeepReadItems ? 1 : 0;
     totals.fetch_count += is_fetch(job.kind) ? 1 : 0;

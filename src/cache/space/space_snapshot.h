@@ -62,6 +62,7 @@ struct CleaningBudget {
 // Of the jobs in progress.
 struct JobTotals {
   uint32_t copying_count = 0;   // They take local slots for survivors.
+  uint32_t blocked_count = 0;   // Of those, the ones that no thread is running.
   uint32_t demotion_count = 0;  // Each adds about one segment to those that are staged.
   uint32_t drop_count = 0;      // Each ends by dropping a clean copy.
   uint32_t fetch_count = 0;     // They bring remote segments home.
