@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(memtide VERSION 0.4.0 LANGUAGES CXX)
+project(memtide VERSION 0.5.0 LANGUAGES CXX)
 
 include(cmake/build_options.cmake)
 include(cmake/dependencies.cmake)

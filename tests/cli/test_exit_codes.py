@@ -74,7 +74,7 @@ def test_reload_names_the_remedy_for_a_release_without_that_command(server):
 
 
 def test_the_program_has_the_version_of_its_release(server):
-    assert run_memtide("--version").stdout == "memtide 0.4.0\n" and server.get_status()["version"] == "0.4.0"
+    assert run_memtide("--version").stdout == "memtide 0.5.0\n" and server.get_status()["version"] == "0.5.0"
 
 
 @pytest.mark.parametrize("larger_count, verb, unrelated_code", [(8, "has", 0), (48, "may have", 2)])
