@@ -124,19 +124,14 @@ TEST_F(SlowLenderTest, BorrowerDoesNotAvoidAllOfItsLenders) {
   EXPECT_EQ(count_pending_recall_pages(1), 8);
 }
 
-TEST_F(SlowLenderTest, LenderSuspendsLendingAfterReportsFromTwoBorrowers) {
+TEST_F(SlowLenderTest, LenderThatAllOfItsBorrowersFindSlowStillLends) {
   for (const size_t borrower : {1, 2}) borrow_pages(borrower, 0, 8);
-  report_event(1, 0, LenderEvent::kSlow);
-  EXPECT_TRUE(policies[0]->get_market().can_lend());
-  report_event(2, 0, LenderEvent::kSlow);
-  borrow_pages(3, 0, 4);
-  EXPECT_EQ(get_cache(3).get_remote_page_count(), 0);
-  run_for(31s);
+  for (const size_t borrower : {1, 2}) report_event(borrower, 0, LenderEvent::kSlow);
   borrow_pages(3, 0, 4);
   EXPECT_EQ(get_cache(3).get_remote_page_count(), 4);
 }
 
-TEST_F(SlowLenderTest, CongestedLenderLosesFewOfItsManyBorrowersAndResumesSoon) {
+TEST_F(SlowLenderTest, CongestedLenderLosesFewOfItsManyBorrowers) {
   constexpr size_t kServerCount = 60;
   checks_steps = false;
   start_servers(kServerCount - 4);
@@ -151,8 +146,6 @@ TEST_F(SlowLenderTest, CongestedLenderLosesFewOfItsManyBorrowersAndResumesSoon) 
   }
   EXPECT_GT(leaving_count, 0);
   EXPECT_LT(leaving_count, 20);
-  EXPECT_FALSE(policies[0]->get_market().can_lend());
-  run_for(5s);
   EXPECT_TRUE(policies[0]->get_market().can_lend());
 }
 

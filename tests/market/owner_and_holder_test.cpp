@@ -125,12 +125,10 @@ uint32_t count_unused_pages_at_slow_lender(uint32_t other_idle_pages) {
   return kLendablePages - fleet.get_status(kLender).lent_pages;
 }
 
-// Expected to fail: one idle page elsewhere lets both borrowers leave. They return their free pages without
-// replacements, and their reports keep the lender from granting those again.
+// One idle page elsewhere lets both borrowers start to leave.
 TEST(SlowLenderMarketTest, EvictingBorrowersKeepThePagesThatTheyCannotReplace) {
   EXPECT_EQ(count_unused_pages_at_slow_lender(0), 0);
-  const uint32_t unused_pages = count_unused_pages_at_slow_lender(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unused_pages, 1), "unused_pages");
+  EXPECT_LE(count_unused_pages_at_slow_lender(1), 1);
 }
 
 TEST(TenantIdleAgeTest, CartsLendTheirEmptyPagesAndKeepTheirIdleItems) {

@@ -34,20 +34,27 @@ class ReplicaMarketTest : public testing::Test {
     return sum;
   }
 
+  uint32_t get_lent_pages(size_t server) const { return fleet_.get_status(server).lent_pages; }
+  size_t find_busiest_lender() const {
+    return std::ranges::max(std::views::iota(size_t{1}, lenders_.size() + 1), {},
+                            [&](size_t server) { return get_lent_pages(server); });
+  }
+  // The servers in the rack of the busiest lender.
+  std::array<size_t, 2> find_busiest_rack() const {
+    const size_t first_server = ((find_busiest_lender() - 1) / 2 * 2) + 1;
+    return {first_server, first_server + 1};
+  }
+
   // Drains the rack of the busiest lender `drain_count` times. Returns the highest share of the remote pages
   // that one lender has had afterwards.
   double drain_busiest_racks(int drain_count) {
-    const auto get_lent_pages = [&](size_t server) { return fleet_.get_status(server).lent_pages; };
-    const auto find_busiest_lender = [&] {
-      return std::ranges::max(std::views::iota(size_t{1}, lenders_.size() + 1), {}, get_lent_pages);
-    };
     double max_share = 0;
     for (int drain_index = 0; drain_index < drain_count; ++drain_index) {
-      const size_t first_server = ((find_busiest_lender() - 1) / 2 * 2) + 1;
-      for (const size_t server : {first_server, first_server + 1})
+      const std::array<size_t, 2> rack = find_busiest_rack();
+      for (const size_t server : rack)
         fleet_.run_step(server, [](Tracker& tracker, TimePoint now) { tracker.start_open_ended_drain(now); });
       fleet_.run_for(1s);
-      for (const size_t server : {first_server, first_server + 1})
+      for (const size_t server : rack)
         fleet_.run_step(server, [](Tracker& tracker, TimePoint now) { tracker.stop_drain(now); });
       fleet_.run_for(8s);
       EXPECT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
@@ -55,6 +62,18 @@ class ReplicaMarketTest : public testing::Test {
           std::max(max_share, 1.0 * get_lent_pages(find_busiest_lender()) / get_borrower().remote_pages);
     }
     return max_share;
+  }
+
+  // The rack of the busiest lender stops answering. Returns the pages that it has lent.
+  uint32_t cut_off_busiest_rack() {
+    uint32_t page_count = 0;
+    for (const size_t server : find_busiest_rack()) {
+      page_count += get_lent_pages(server);
+      fleet_.set_paused(server, true);
+      fleet_.report_lender_event(0, server, LenderEvent::kUnreachable);
+    }
+    EXPECT_GT(page_count, 0);
+    return page_count;
   }
 
   TestFleet fleet_{TradingMode::kFleet, 1h};
@@ -190,6 +209,39 @@ TEST_F(ReplicaMarketTest, TheReplicasOfRecalledPagesArePromotedAtOnce) {
   fleet_.run_for(100ms);
   ASSERT_GT(recalled_pages, 0);
   EXPECT_EQ(sum_counter(&TrackerCounters::promoted_pages), recalled_pages);
+}
+
+TEST_F(ReplicaMarketTest, TheReplicasOfAnUnreachableRackArePromotedAlthoughTheTenantHasSparePages) {
+  borrower_.enable_replicas();
+  borrow_pages(8, 0);
+  fleet_.reserve_pages(borrower_, kTestTenantPages + 100);
+  fleet_.run_for(10s);
+  ASSERT_EQ(get_borrower().replica_pages, 100);
+  const uint32_t page_count = cut_off_busiest_rack();
+  fleet_.run_for(200ms);
+  EXPECT_EQ(sum_counter(&TrackerCounters::promoted_pages), page_count);
+}
+
+TEST_F(ReplicaMarketTest, TheReplicasOfAnUnreachableRackArePromotedAtFullHostsOfALargeFleet) {
+  borrower_.enable_replicas();
+  borrow_pages(64, 200);
+  ASSERT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
+  const uint32_t page_count = cut_off_busiest_rack();
+  fleet_.run_for(200ms);
+  EXPECT_EQ(sum_counter(&TrackerCounters::promoted_pages), page_count);
+}
+
+TEST_F(ReplicaMarketTest, TheReplicasOfAnUnreachableRackArePromotedAtACongestedHost) {
+  borrower_.enable_replicas();
+  borrow_pages(16, 50);
+  ASSERT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
+  for (size_t server = 1; server <= 16; ++server) {
+    if (fleet_.get_status(server).replica_pages > 0)
+      fleet_.report_lender_event(0, server, LenderEvent::kCongested);
+  }
+  const uint32_t page_count = cut_off_busiest_rack();
+  fleet_.run_for(200ms);
+  EXPECT_EQ(sum_counter(&TrackerCounters::promoted_pages), page_count);
 }
 
 TEST_F(ReplicaMarketTest, ASurgeOfAllOwnersEvictsNothingAndCausesNoStorm) {

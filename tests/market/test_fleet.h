@@ -123,6 +123,13 @@ class TestFleet {
   void set_paused(size_t server_index, bool is_paused) {
     fleet_.get_process(server_index)->set_paused(is_paused);
   }
+  // As the transport of the server `borrower_index` does.
+  void report_lender_event(size_t borrower_index, size_t lender_index, LenderEvent event) {
+    run_step(borrower_index,
+             [lender = get_status(lender_index).node.incarnation, event](Tracker& tracker, TimePoint now) {
+               tracker.on_lender_event(lender, event, now);
+             });
+  }
   void crash_server(size_t server_index) { fleet_.crash_server(server_index); }
   // Local transfers and grants in the whole fleet.
   uint64_t count_moved_pages();

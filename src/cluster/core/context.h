@@ -19,7 +19,7 @@
 
 namespace memtide {
 
-// How long a borrower avoids a slow lender, and the longest that such a lender suspends its grants.
+// How long a borrower avoids a slow lender, at most.
 inline constexpr Duration kSlowLenderPenalty = std::chrono::seconds(30);
 // A lender with many borrowers may be slow because of them. Each time that they all find it slow, about this
 // many leave, so that the rest can stay once the load has fallen.

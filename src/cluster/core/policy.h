@@ -88,6 +88,7 @@ struct BorrowedLease {
   TimePoint last_grant_time;
   Supply lender_supply;   // From the latest renewal.
   TimePoint supply_time;  // When that arrived.
+  bool is_reachable = true;
 };
 
 // The replica pages that one local tenant leases or has requested at one lender.
@@ -164,9 +165,10 @@ class MarketView {
   virtual TimePoint get_time() const = 0;
   virtual const NodeIdentity& get_node() const = 0;
   virtual TradingMode get_mode() const = 0;
-  // False unless the mode is kFleet and there is no drain or shrinking pool, and few borrowers find this
-  // server slow.
+  // False unless the mode is kFleet and there is no drain or shrinking pool.
   virtual bool can_lend() const = 0;
+  // Whether the offers and the leases omit the supply of a lender because it was slow or congested.
+  virtual bool has_penalized_lender() const = 0;
   virtual uint32_t get_member_count() const = 0;
   // As in TrackerSettings.
   virtual uint64_t get_max_bandwidth() const = 0;
@@ -174,7 +176,7 @@ class MarketView {
   virtual std::vector<LentLease> get_lent_leases() const = 0;
   virtual std::vector<BorrowedLease> get_borrowed_leases() const = 0;
   virtual std::vector<ReplicaLease> get_replica_leases() const = 0;
-  // As ReplicaLister, without the lenders that are slow or unreachable.
+  // As ReplicaLister, without the lenders that do not answer.
   virtual PagesByLender list_replica_pages(TenantId tenant, Incarnation first_lender,
                                            uint32_t max_page_count) const = 0;
   virtual RackId get_rack(Incarnation server) const = 0;
@@ -207,6 +209,8 @@ class Market : public MarketView {
                                 const TradeReason& reason) = 0;
   // Cancels the notices of the receiver's `overdue_pages`. Their leases are silent until the next heartbeat.
   virtual uint32_t cancel_overdue_recalls(TenantId receiver) = 0;
+  // Makes the slow and congested lenders available again, and stops the moves off them.
+  virtual void end_penalties() = 0;
   // Vacates and returns pages. The lender gives them to its tenants that are furthest below their size.
   virtual uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                                 const TradeReason& reason) = 0;

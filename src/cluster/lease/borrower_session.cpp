@@ -647,9 +647,9 @@ void BorrowerSession::leave_slow_lender() {
   update_holdings();
 }
 
-void BorrowerSession::report_slow_lender() {
-  heartbeat_.set_is_lender_slow(true);
-  heartbeat_time_ = context_.now;
+void BorrowerSession::end_penalty() {
+  penalty_end_time_ = TimePoint::max();
+  update_holdings();
 }
 
 void BorrowerSession::update_holdings() {
@@ -661,10 +661,7 @@ void BorrowerSession::update_holdings() {
 }
 
 void BorrowerSession::enforce_deadlines() {
-  if (context_.now >= penalty_end_time_) {
-    penalty_end_time_ = TimePoint::max();
-    update_holdings();
-  }
+  if (context_.now >= penalty_end_time_) end_penalty();
   for (auto next = requests_.begin(); next != requests_.end();) {
     auto& [tenant, request] = *next++;
     if (context_.now >= get_overdue_time(request)) {

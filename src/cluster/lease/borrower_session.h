@@ -126,8 +126,7 @@ class BorrowerSession {
   void set_transfer_rate(double bytes_per_second);
   // All pages count as noticed for kSlowLenderPenalty. They are vacated only as they are replaced.
   void leave_slow_lender();
-  // Tells the lender that it is slow.
-  void report_slow_lender();
+  void end_penalty();
   // Enforces request timeouts and notices.
   void enforce_deadlines();
   // Sends a heartbeat if one is due.

@@ -119,7 +119,6 @@ void Borrowing::on_lender_slow(Incarnation lender, std::span<const Offer> offers
   if (!has_other_idle_pages(lender, offers)) {
     return;
   }
-  entry->second.report_slow_lender();
   if (is_new) {
     if (context_.draw_index(std::max(1U, entry->second.get_borrower_count())) >= kLeavingBorrowerCount) {
       return;
@@ -137,15 +136,30 @@ void Borrowing::on_lender_congested(Incarnation lender, std::span<const Offer> o
   }
 }
 
-bool Borrowing::is_avoided(Incarnation lender) const {
+bool Borrowing::is_silent(Incarnation lender) const {
   const auto session = sessions_.find(lender);
+  return session != sessions_.end() &&
+         (!session->second.is_reachable() || session->second.has_overdue_request());
+}
+
+bool Borrowing::is_avoided(Incarnation lender) const {
   const auto is_penalized = [&](const std::map<Incarnation, TimePoint>& end_times) {
     const auto entry = end_times.find(lender);
     return entry != end_times.end() && context_.now < entry->second;
   };
-  return (session != sessions_.end() &&
-          (!session->second.is_reachable() || session->second.has_overdue_request())) ||
-         is_penalized(penalty_end_times_) || is_penalized(congestion_end_times_);
+  return is_silent(lender) || is_penalized(penalty_end_times_) || is_penalized(congestion_end_times_);
+}
+
+bool Borrowing::has_penalized_lender() const {
+  const auto is_current = [&](const auto& entry) { return context_.now < entry.second; };
+  return std::ranges::any_of(penalty_end_times_, is_current) ||
+         std::ranges::any_of(congestion_end_times_, is_current);
+}
+
+void Borrowing::end_penalties() {
+  penalty_end_times_.clear();
+  congestion_end_times_.clear();
+  for (auto& [lender, session] : sessions_) session.end_penalty();
 }
 
 void Borrowing::end_session(Incarnation lender, const std::string& cause) {
@@ -189,7 +203,7 @@ uint32_t Borrowing::limit_request(TenantId tenant, Incarnation lender, size_t pa
                                   const std::string& bid) const {
   const auto session = sessions_.find(lender);
   const bool has_open_request = session != sessions_.end() && session->second.get_requests().contains(tenant);
-  if (bid.size() > kMaxBidBytes || has_open_request || is_avoided(lender)) return 0;
+  if (bid.size() > kMaxBidBytes || has_open_request || is_silent(lender)) return 0;
   const PageCounts counts = count_pages(tenant);
   return std::min<size_t>({page_count, kMaxRequestPages,
                            subtract_saturating(get_page_limit(tenant), counts.limited + counts.requested)});
@@ -202,7 +216,8 @@ BorrowerSession& Borrowing::open_session(const NodeIdentity& lender) {
 
 uint32_t Borrowing::request_pages(TenantId tenant, const NodeIdentity& lender, uint32_t page_count,
                                   std::string bid, const TradeReason& reason) {
-  page_count = limit_request(tenant, lender.incarnation, page_count, bid);
+  page_count =
+      is_avoided(lender.incarnation) ? 0 : limit_request(tenant, lender.incarnation, page_count, bid);
   if (page_count > 0) open_session(lender).request_pages(tenant, page_count, std::move(bid), reason);
   return page_count;
 }

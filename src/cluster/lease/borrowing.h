@@ -26,8 +26,13 @@ class Borrowing {
   void on_lender_slow(Incarnation lender, std::span<const Offer> offers);
   // Requests no pages from the lender for a moment, unless no other has idle ones.
   void on_lender_congested(Incarnation lender, std::span<const Offer> offers);
-  // Whether requests to `lender` are refused.
+  // Whether `lender` is unreachable, or has an overdue request.
+  bool is_silent(Incarnation lender) const;
+  // Whether `lender` is silent or has a penalty, so that requests for further pages are refused.
   bool is_avoided(Incarnation lender) const;
+  // These two are the Market methods of the same names.
+  bool has_penalized_lender() const;
+  void end_penalties();
   // Enforces the terms of sessions, the deadlines of notices and the timeouts of requests.
   void enforce_deadlines();
   TimePoint get_next_deadline() const;

@@ -15,10 +15,6 @@ constexpr Duration kOrderTimeout = 1s;
 constexpr Duration kEndedSessionRetention = 10min;
 // A step's effects run after the whole step, so a drain without notice recalls this much in each.
 constexpr uint32_t kDrainStepPages = 1024;
-// A single borrower that finds its lender slow may be at fault itself.
-constexpr size_t kMinSlowReportCount = 2;
-constexpr size_t kBorrowersPerSlowReport = 4;
-constexpr Duration kMinSuspension = 2s;
 // A borrower has a connection for each worker, one for transfers, and a control connection in each direction.
 constexpr uint64_t kExtraConnectionCount = 3;
 constexpr uint32_t kDefaultWorkerCount = 8;
@@ -62,9 +58,6 @@ void Lending::on_heartbeat(const wire::Control& message) {
     return;
   }
   route_pages(session->apply_heartbeat(message.heartbeat()));
-  if (message.heartbeat().is_lender_slow()) {
-    record_slow_report(message.borrower());
-  }
   for (const wire::Request& request : message.heartbeat().requests()) {
     open_order(message.borrower(), request);
   }
@@ -98,24 +91,6 @@ void Lending::transfer_lease(Incarnation destination, const wire::TransferClaim&
   }
   session.attach_pages(claim, source->second.detach_pages(claim.pages().tenant(), std::move(pages)));
   if (session.has_notices()) noticed_borrowers_.insert(destination);
-}
-
-// Otherwise each borrower in the fleet would take the pages that the previous one left, and learn the same.
-void Lending::record_slow_report(Incarnation borrower) {
-  // With many borrowers, most stay and keep reporting, so the suspension can end soon after the congestion.
-  const Duration duration = std::clamp<Duration>(
-      kSlowLenderPenalty * kLeavingBorrowerCount / sessions_.size(), kMinSuspension, kSlowLenderPenalty);
-  slow_report_times_[borrower] = context_.now;
-  std::erase_if(slow_report_times_,
-                [&](const auto& entry) { return context_.now - entry.second > duration; });
-  if (slow_report_times_.size() < std::max(kMinSlowReportCount, sessions_.size() / kBorrowersPerSlowReport)) {
-    return;
-  }
-  if (context_.now >= suspension_end_time_) {
-    context_.log_warning(fmt::format("lending is suspended, because {} borrowers find this server slow",
-                                     slow_report_times_.size()));
-  }
-  suspension_end_time_ = context_.now + duration;
 }
 
 void Lending::on_close(const wire::Control& message) {
@@ -502,14 +477,12 @@ void Lending::shut_down() {
   }
 }
 
-bool Lending::can_lend() const { return context_.now >= suspension_end_time_ && can_host_replicas(); }
-
 uint32_t Lending::count_offered_replica_pages() const {
   const bool has_descriptors = admitted_connection_count_ < context_.max_borrower_connections / 2;
   return has_descriptors && can_lend() ? replica_hosting_.find_donor().page_count : 0;
 }
 
-bool Lending::can_host_replicas() const {
+bool Lending::can_lend() const {
   return pool_.get_mode() == TradingMode::kFleet && !is_draining_ && !is_stopping_ && !is_shut_down_ &&
          pool_.get_required_page_count() == 0;
 }

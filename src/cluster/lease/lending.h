@@ -49,8 +49,6 @@ class Lending {
   void shut_down();
 
   bool can_lend() const;
-  // Like can_lend, but also while borrowers find this server slow.
-  bool can_host_replicas() const;
   // For Supply::replica_pages.
   uint32_t count_offered_replica_pages() const;
   bool is_draining() const { return is_draining_; }
@@ -70,7 +68,7 @@ class Lending {
     visit(visit.construct_values(sessions_,
                                  [&] { return LenderSession(context_, pool_, session_changes_, {}); }),
           ended_sessions_, session_changes_, noticed_borrowers_, admitted_connection_count_,
-          session_deadline_, orders_, last_order_, slow_report_times_, suspension_end_time_, is_draining_,
+          session_deadline_, orders_, last_order_, visit.kRemovedField, visit.kRemovedField, is_draining_,
           is_drain_open_ended_, drain_deadline_, is_stopping_, stop_deadline_, is_shut_down_,
           drain_initial_page_count_, next_refusal_warning_time_, replica_hosting_);
   }
@@ -99,7 +97,6 @@ class Lending {
 
   LenderSession* find_or_open_session(const wire::Control& message);
   void end_session(Incarnation borrower);
-  void record_slow_report(Incarnation borrower);
   // How long a borrower under `notice` may return no page before the rest is fenced.
   Duration get_progress_timeout(Duration notice, PageDestination destination) const;
   // False if the borrower's connections would exceed max_borrower_connections.
@@ -127,8 +124,6 @@ class Lending {
   TimePoint session_deadline_ = TimePoint::max();  // No session has an earlier deadline.
   std::map<uint64_t, Order> orders_;
   uint64_t last_order_ = 0;
-  std::map<Incarnation, TimePoint> slow_report_times_;  // By borrower.
-  TimePoint suspension_end_time_;  // Until then this server counts as slow, and grants nothing.
   bool is_draining_ = false;
   bool is_drain_open_ended_ = false;
   TimePoint drain_deadline_ = TimePoint::max();  // All pages that are still lent then are recalled.

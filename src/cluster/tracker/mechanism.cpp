@@ -232,7 +232,8 @@ std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
            .pending_recall_pages = holding.get_pending_recall_page_count(),
            .last_grant_time = holding.last_grant_time,
            .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply(),
-           .supply_time = session.get_supply_time()});
+           .supply_time = session.get_supply_time(),
+           .is_reachable = session.is_reachable()});
     }
   }
   return leases;
@@ -263,7 +264,7 @@ PagesByLender Mechanism::list_replica_pages(TenantId tenant, Incarnation first_l
                                             uint32_t max_page_count) const {
   if (!replica_lister || pool.find_tenant(tenant) == nullptr) return {};
   PagesByLender pages = replica_lister(tenant, first_lender, max_page_count);
-  std::erase_if(pages, [&](const auto& entry) { return borrowing.is_avoided(entry.first); });
+  std::erase_if(pages, [&](const auto& entry) { return borrowing.is_silent(entry.first); });
   return pages;
 }
 

@@ -19,6 +19,7 @@ struct Mechanism : Market {
   const NodeIdentity& get_node() const override { return context.node; }
   TradingMode get_mode() const override { return pool.get_mode(); }
   bool can_lend() const override { return lending.can_lend(); }
+  bool has_penalized_lender() const override { return borrowing.has_penalized_lender(); }
   uint32_t get_member_count() const override { return gossip.get_members().get_member_count(); }
   uint64_t get_max_bandwidth() const override { return context.max_bandwidth; }
   std::vector<TenantState> get_tenants() const override;
@@ -46,6 +47,7 @@ struct Mechanism : Market {
   uint32_t recall_pages(LeaseId lease, uint32_t page_count, TenantId receiver, Duration notice,
                         const TradeReason& reason) override;
   uint32_t cancel_overdue_recalls(TenantId receiver) override;
+  void end_penalties() override { borrowing.end_penalties(); }
   uint32_t return_pages(TenantId tenant, Incarnation lender, uint32_t page_count,
                         const TradeReason& reason) override;
   void set_replica_floor(TenantId tenant, uint32_t page_count) override {

@@ -37,7 +37,7 @@ struct Tracker::Parts : Mechanism {
     }
     transfers.advance_transfers();
     lending.advance_orders();
-    lending.settle_replica_pages(lending.can_host_replicas());
+    lending.settle_replica_pages(lending.can_lend());
     borrowing.limit_replica_pages();
     reclaim_required_pages();
     lending.restore_drain_notices();

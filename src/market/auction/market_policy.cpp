@@ -117,11 +117,14 @@ class UtilityMarketPolicy final : public MarketPolicy {
     TimePoint next_promotion_time;  // After a refusal.
   };
 
+  // Whether a tenant that may borrow has a demand that the idle pages on offer do not cover. A miss costs
+  // more than a slow hit, so no penalty of a lender outlasts that.
+  bool lacks_idle_pages(const MarketView& view);
   // Covers the tenant's demand from this server and then from others.
   void acquire_pages(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
   // Buys the replicas of up to `page_count` of the tenant's pages under notice. Returns the count.
   uint32_t promote_noticed_pages(Market& market, const TenantAccount& account, uint32_t page_count);
-  // Buys the replicas of the tenant's lost pages, and requests those that it lacks.
+  // Requests the replicas that the tenant lacks.
   void maintain_replicas(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases);
   // Acquires idle pages for the items in the tenant's `unreplaced_pages`.
   void replace_releasing_pages(Market& market, const TenantAccount& account,
@@ -165,6 +168,10 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
     if (is_removed) refusals_.remove_tenant(entry.first);
     return is_removed;
   });
+  if (market.has_penalized_lender() && lacks_idle_pages(market)) {
+    market.end_penalties();
+    local_market_.update_accounts(market);
+  }
   const std::vector<BorrowedLease> leases = market.get_borrowed_leases();
   if (market.get_mode() == TradingMode::kOff) {
     for (const auto& [id, account] : local_market_.get_accounts()) {
@@ -177,6 +184,12 @@ TimePoint UtilityMarketPolicy::plan_trades(Market& market) {
   std::vector<const TenantAccount*> accounts;
   for (const auto& [id, account] : local_market_.get_accounts()) accounts.push_back(&account);
   std::ranges::stable_sort(accounts, std::greater(), &TenantAccount::get_bid);
+  // Any tenant's purchase could displace these.
+  for (const TenantAccount* account : accounts) {
+    if (now >= buyers_[account->get_state().id].next_promotion_time &&
+        promote_only_copies(market, *account, leases) > 0)
+      local_market_.update_accounts(market);
+  }
   for (const TenantAccount* account : accounts) {
     maintain_replicas(market, *account, leases);
     acquire_pages(market, *account, leases);
@@ -208,6 +221,23 @@ std::string UtilityMarketPolicy::get_bid(TenantId tenant, Incarnation lender, co
   }
   const TenantAccount& account = found->second;
   return encode_bid({.asks = slice_asks(account.get_valuation().asks, account.get_state(), lease_pages)});
+}
+
+bool UtilityMarketPolicy::lacks_idle_pages(const MarketView& view) {
+  const std::vector<BorrowedLease> leases = view.get_borrowed_leases();
+  return std::ranges::any_of(local_market_.get_accounts(), [&](const auto& entry) {
+    const TenantAccount& account = entry.second;
+    const TenantState& state = account.get_state();
+    const uint32_t demand_pages =
+        std::min(account.get_demand_pages(state.pending_recall_pages + state.unreplaced_pages),
+                 account.get_remote_allowance_pages());
+    if (demand_pages == 0) return false;
+    uint64_t idle_pages = 0;
+    for (const LenderCandidate& candidate : list_lenders(view, account, leases, list_offers(view)))
+      idle_pages += candidate.idle_pages;
+    // A move off a slow lender continues as long as it finds any page.
+    return idle_pages < std::max(1U, subtract_saturating(demand_pages, state.leaving_pages));
+  });
 }
 
 void UtilityMarketPolicy::acquire_pages(Market& market, const TenantAccount& account,
@@ -281,9 +311,6 @@ void UtilityMarketPolicy::maintain_replicas(Market& market, const TenantAccount&
   const TimePoint now = market.get_time();
   const TenantId tenant = account.get_state().id;
   Buyer& buyer = buyers_[tenant];
-  if (now >= buyer.next_promotion_time &&
-      promote_replicas(market, account, leases, 0, account.get_orphan_pages()) > 0)
-    local_market_.update_accounts(market);
   if (now < buyer.next_replica_time || account.get_state().remote_pages == 0) return;
   buyer.next_replica_time = now + (kLeadTime / 2);
   limit_replica_lenders(market, tenant, leases);

@@ -123,6 +123,10 @@ uint32_t promote_replicas(Market& market, const TenantAccount& account, std::spa
                           Incarnation first_lender, uint32_t page_count) {
   if (page_count == 0) return 0;
   const TenantState& state = account.get_state();
+  const bool are_only_copies =
+      first_lender == 0 || std::ranges::any_of(leases, [&](const BorrowedLease& lease) {
+        return lease.lender == first_lender && !lease.is_reachable;
+      });
   uint32_t requested_pages = 0;
   uint32_t deferred_pages = 0;
   const std::vector<ReplicaLease> replica_leases = market.get_replica_leases();
@@ -136,7 +140,7 @@ uint32_t promote_replicas(Market& market, const TenantAccount& account, std::spa
       return other.lender == lender &&
              is_filling_host(other.lender_supply, pages.size(), state, market.get_member_count());
     };
-    if (first_lender != 0 && std::ranges::any_of(replica_leases, is_filling)) continue;
+    if (!are_only_copies && std::ranges::any_of(replica_leases, is_filling)) continue;
     if (std::ranges::any_of(replica_leases, is_busy)) {
       deferred_pages += pages.size();
       continue;
@@ -157,6 +161,16 @@ uint32_t promote_replicas(Market& market, const TenantAccount& account, std::spa
                                                     {"replica promoted"});
   }
   return requested_pages + deferred_pages;
+}
+
+uint32_t promote_only_copies(Market& market, const TenantAccount& account,
+                             std::span<const BorrowedLease> leases) {
+  uint32_t page_count = promote_replicas(market, account, leases, 0, account.get_orphan_pages());
+  for (const BorrowedLease& lease : leases) {
+    if (lease.tenant == account.get_state().id && !lease.is_reachable)
+      page_count += promote_replicas(market, account, leases, lease.lender, kUnlimitedPages);
+  }
+  return page_count;
 }
 
 }  // namespace memtide

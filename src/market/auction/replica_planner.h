@@ -21,5 +21,9 @@ void limit_replica_lenders(Market& market, TenantId tenant, std::span<const Borr
 // is 0. Returns the count that it has requested, or can request after the outcome of an open request.
 uint32_t promote_replicas(Market& market, const TenantAccount& account, std::span<const BorrowedLease> leases,
                           Incarnation first_lender, uint32_t page_count);
+// Buys all replicas whose first copy is lost or unreachable, whatever the tenant's demand is, since their
+// hosts revoke replicas without notice. Returns the count, as promote_replicas does.
+uint32_t promote_only_copies(Market& market, const TenantAccount& account,
+                             std::span<const BorrowedLease> leases);
 
 }  // namespace memtide

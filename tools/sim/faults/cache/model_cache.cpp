@@ -39,7 +39,7 @@ void ModelCache::add_remote_pages(Incarnation lender, std::span<const LeasedPage
 }
 
 void ModelCache::promote_replica_pages(Incarnation lender, std::span<const LeasedPage> pages) {
-  if (const auto promoted = replicas_.remove_pages(lender, pages); !promoted.empty())
+  if (const auto promoted = replicas_.promote_pages(lender, pages); !promoted.empty())
     add_remote_pages(lender, promoted);
 }
 

@@ -47,6 +47,13 @@ std::vector<LeasedPage> ModelReplicas::remove_pages(Incarnation lender, std::spa
   return remove_pages(lender, indexes);
 }
 
+std::vector<LeasedPage> ModelReplicas::promote_pages(Incarnation lender, std::span<const LeasedPage> pages) {
+  for (auto& [first_lender, page_count] : first_page_counts_) page_count -= count_pages(first_lender);
+  std::vector<LeasedPage> promoted = remove_pages(lender, pages);
+  for (auto& [first_lender, page_count] : first_page_counts_) page_count += count_pages(first_lender);
+  return promoted;
+}
+
 void ModelReplicas::limit_pages(uint32_t max_page_count) {
   uint32_t excess_pages = subtract_saturating(get_page_count() - count_pages(kUnused), max_page_count);
   for (const auto& [first_lender, page_count] : first_page_counts_)

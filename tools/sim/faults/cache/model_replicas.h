@@ -23,6 +23,8 @@ class ModelReplicas {
   // Removes those of `pages` that it holds, and returns them.
   std::vector<LeasedPage> remove_pages(Incarnation lender, std::span<const PageIndex> pages);
   std::vector<LeasedPage> remove_pages(Incarnation lender, std::span<const LeasedPage> pages);
+  // Like remove_pages. The pages that they mirror become empty, and so need no further replica.
+  std::vector<LeasedPage> promote_pages(Incarnation lender, std::span<const LeasedPage> pages);
   // The pages beyond `max_page_count` become unused.
   void limit_pages(uint32_t max_page_count);
   // The caller returns these to their lenders.
