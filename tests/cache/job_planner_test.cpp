@@ -135,6 +135,48 @@ TEST(JobPlannerTest, TheBudgetToleratesGarbageOnlyInATenantThatEvicts) {
   EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kEvictRemote);
 }
 
+TEST(JobPlannerTest, FreeSlotsAtASilentLenderPostponeAnEvictionButNoCompaction) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  take_slots(snapshot, 1);
+  snapshot.remote.unavailable_slot_count = 100;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kDemote);
+  snapshot.findings.remote_garbage_shares = {0.3, 0.3, 0.3, 0.3};
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kCompactRemote);
+}
+
+TEST(JobPlannerTest, UnavailableSlotsNeverRemoveAJobThatKeepsAllItems) {
+  std::mt19937 random(1);
+  const auto draw_share = [&] { return static_cast<double>(random() % 9) / 8; };
+  int compaction_count = 0;
+  for (int count = 0; count < 100'000; ++count) {
+    SpaceSnapshot snapshot = make_full_borrower();
+    take_slots(snapshot, random() % 5);
+    snapshot.is_writer_waiting = random() % 2 == 0;
+    snapshot.wait.bypasses_network = random() % 4 == 0;
+    snapshot.budget = {draw_share(), draw_share(), draw_share(), 0, draw_share()};
+    snapshot.optional_count = random() % 64;
+    snapshot.staged_count = random() % 3;
+    snapshot.upload_count = random() % 3;
+    snapshot.remote.free_slot_count = random() % 8;
+    snapshot.remote.releasing_slot_count = random() % 2;
+    snapshot.findings = {.local_garbage_share = draw_share() / 2,
+                         .remote_garbage_shares = {draw_share()},
+                         .is_remote_victim_first = random() % 2 == 0,
+                         .has_expired_items = random() % 4 == 0,
+                         .compression = {.has_work = random() % 4 == 0}};
+    const double remote_share = snapshot.findings.remote_garbage_shares.front();
+    snapshot.findings.remote_garbage_shares.resize(random() % 8, remote_share);
+    const JobPlan plan = plan_next_job(snapshot);
+    if (plan.kind == JobKind::kNone || plan.kind == JobKind::kEvictLocal ||
+        plan.kind == JobKind::kEvictRemote)
+      continue;
+    compaction_count += plan.kind == JobKind::kCompactRemote ? 1 : 0;
+    snapshot.remote.unavailable_slot_count = 1 + (random() % 100);
+    ASSERT_EQ(plan_next_job(snapshot).kind, plan.kind) << "case " << count;
+  }
+  EXPECT_GT(compaction_count, 1000);
+}
+
 // Nothing is in progress, and every transfer is refused.
 TEST(JobPlannerTest, AWriterThatMayNotWaitAlwaysGetsAJobThatFreesALocalSlot) {
   std::mt19937 random(1);

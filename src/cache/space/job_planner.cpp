@@ -178,15 +178,17 @@ class Planner {
       return plan_if(true, JobKind::kExpire);
     const bool is_urgent = snapshot_.is_writer_waiting || snapshot_.wait.bypasses_network;
     if (findings_.is_inspecting && (findings_.has_flushed_segments || !is_urgent)) return {};
-    if (snapshot_.pending_block_count > 0 && snapshot_.pending_block_count >= -get_total_balance() &&
-        snapshot_.wait.slot_wait < kMaxIndexShrinkWait) {
-      return {};
-    }
     if (can_await_compression()) {
       if (findings_.compression.has_work && can_start(JobKind::kCompress))
         return {.kind = JobKind::kCompress, .is_required = true};
       if (findings_.is_training && snapshot_.release_count > 0 && !is_urgent) return {};
     }
+    // The slots of a shrinking index and of a silent lender postpone only the eviction, since they are
+    // uncertain.
+    const uint32_t awaited_count =
+        (snapshot_.wait.slot_wait < kMaxIndexShrinkWait ? snapshot_.pending_block_count : 0) +
+        (snapshot_.wait.bypasses_network ? 0 : remote_.unavailable_slot_count);
+    if (awaited_count > 0 && awaited_count >= -get_total_balance()) return {};
     return plan_if(true, snapshot_.wait.awaits_lent_pages ? JobKind::kAwaitLentPages : kind);
   }
 
@@ -251,12 +253,11 @@ class Planner {
     return count_spare_slots() +
            (snapshot_.can_await_uploads() ? static_cast<double>(snapshot_.count_uploads()) : 0);
   }
-  // Likewise for both tiers. While free slots are at a silent lender, no item is evicted for a reserve.
+  // Likewise for both tiers.
   double get_total_balance() const {
     const int64_t leased_count = snapshot_.get_remote_surplus() + snapshot_.staged_count +
                                  snapshot_.upload_count - snapshot_.remote_reserve_count -
-                                 count_unmoved_slots() +
-                                 (snapshot_.wait.bypasses_network ? 0 : remote_.unavailable_slot_count);
+                                 count_unmoved_slots();
     return count_spare_slots() + snapshot_.jobs.remote_gain + static_cast<double>(leased_count);
   }
   double count_spare_slots() const {
