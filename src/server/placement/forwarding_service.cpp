@@ -128,6 +128,15 @@ Result<> ForwardingService::prepare_forwarder(const ShardId& id) {
   }
 }
 
+Result<> ForwardingService::check_descriptors(size_t connection_count) const {
+  const int count = static_cast<int>(connection_count);
+  if (!frontend_->try_open_descriptors(count))
+    return make_error("the source has too few descriptors to forward {} connections; raise its ulimit -n",
+                      count);
+  frontend_->try_open_descriptors(-count);
+  return {};
+}
+
 // One at a time, so that the destination's control thread keeps up with its leases.
 void ForwardingService::open_spare_connections(const std::string& peer_address, size_t count) {
   count = std::min<size_t>(count, sysconf(_SC_OPEN_MAX) / kDescriptorsPerSpareConnection);

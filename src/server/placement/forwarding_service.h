@@ -45,6 +45,8 @@ class ForwardingService {
 
   // Starts the shard's forwarder without sockets, unless it has one, so that start_forwarding cannot fail.
   Result<> prepare_forwarder(const ShardId& id);
+  // Fails unless the server has a second descriptor for each of `connection_count` open connections.
+  Result<> check_descriptors(size_t connection_count) const;
   // Makes the handshakes of up to `count` clients ahead of a move's pause. It blocks for about 5 s at most,
   // and can overlap with other calls.
   void open_spare_connections(const std::string& peer_address, size_t count);
