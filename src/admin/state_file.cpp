@@ -55,10 +55,14 @@ void StateFile::load_document(const Reader& read) const {
             loaded.error(), kept_path);
 }
 
-Result<> StateFile::save_document(json document) const {
+std::string StateFile::format_document(json document) const {
   document["version"] = version;
   document["node"] = node;
-  return replace_file(path, serialize_json(document) + '\n');
+  return serialize_json(document) + '\n';
+}
+
+Result<> StateFile::save_document(json document) const {
+  return replace_file(path, format_document(std::move(document)));
 }
 
 }  // namespace memtide

@@ -21,6 +21,7 @@ struct StateFile {
   // Does nothing if the file is missing. A file that parse_document rejects is logged and renamed, so that
   // the server starts and save_document does not overwrite it. No earlier rejected file is replaced.
   void load_document(const Reader& read) const;
+  std::string format_document(nlohmann::json document) const;
   Result<> save_document(nlohmann::json document) const;
 
   std::filesystem::path path;

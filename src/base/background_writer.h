@@ -14,7 +14,7 @@ namespace memtide {
 class BackgroundWriter {
  public:
   // Throws std::system_error if the system refuses a thread.
-  explicit BackgroundWriter(const std::string& thread_name);
+  explicit BackgroundWriter(const std::string& thread_name, bool is_pausable = true);
   // Does not wait for unfinished writes. They go on, so each must own what it uses.
   ~BackgroundWriter();
   BackgroundWriter(const BackgroundWriter&) = delete;
@@ -25,6 +25,10 @@ class BackgroundWriter {
   // all callers share one wait for a stalled device.
   bool wait_for_writes(Duration timeout);
   bool is_idle() { return wait_for_writes(Duration::zero()); }
+
+  // Waits until no pausable writer of this process has a write left. None then starts one until the result is
+  // destroyed. Returns null after `timeout`.
+  static std::shared_ptr<void> pause_writers(Duration timeout);
 
  private:
   struct Queue;

@@ -67,7 +67,7 @@ void write_to_standard_error(std::string_view line) {
 
 class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
-  void start_writer() { writer_.emplace("log"); }
+  void start_writer() { writer_.emplace("log", /*is_pausable=*/false); }
   void wait_for_lines(Duration timeout) {
     if (writer_) writer_->wait_for_writes(timeout);
   }

@@ -13,6 +13,7 @@
 #include "base/system/file.h"
 #include "base/units.h"
 #include "config/config.h"
+#include "config/host_defaults.h"
 #include "config/resource_limits.h"
 #include "config/secrets.h"
 #include "config/table_reader.h"
@@ -58,7 +59,7 @@ Result<HostPort> parse_connect_address(const std::string& text) {
   return address;
 }
 
-std::string get_host_name() {
+std::string read_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
   return absl::AsciiStrToLower(name.data());
@@ -117,12 +118,10 @@ class ConfigReader {
          "cluster_key_file", "secondary_cluster_key_file", "worker_threads", "page_size", "zone", "rack",
          "log_level", "state_directory", "shutdown_timeout", "operator_key_file"});
     NodeConfig& node = config_.node;
-    node.name = get_host_name();
+    node.name = get_host_defaults().host_name;
     node.peer_listen = {"127.0.0.1", kDefaultPeerPort};
     node.admin_listen = {"127.0.0.1", kDefaultAdminPort};
-    // Read once, so that a changed quota does not make a reload ask for a restart.
-    static const uint32_t kCpuCount = count_available_cpus();
-    node.worker_threads = std::min(kCpuCount, kMaxDefaultWorkerThreads);
+    node.worker_threads = get_host_defaults().worker_count;
     reader.read_value("name", node.name, parse_name);
     reader.read_value("zone", node.zone, parse_name);
     reader.read_value("rack", node.rack, parse_name);
@@ -141,7 +140,7 @@ class ConfigReader {
     read_listen_address(reader, "admin_listen", node.admin_listen, "admin_listen");
 
     node.peer_advertise = node.peer_listen;
-    if (is_wildcard(node.peer_listen.host)) node.peer_advertise.host = get_host_name();
+    if (is_wildcard(node.peer_listen.host)) node.peer_advertise.host = get_host_defaults().host_name;
     reader.read_value("peer_advertise", node.peer_advertise, parse_connect_address);
     node.admin_advertise = node.admin_listen;
     if (is_wildcard(node.admin_listen.host)) node.admin_advertise.host = node.peer_advertise.host;
@@ -370,6 +369,13 @@ class ConfigReader {
 };
 
 }  // namespace
+
+HostDefaults& get_host_defaults() {
+  // Never destroyed, since a thread that reads a configuration can outlast main.
+  static auto* const defaults =
+      new HostDefaults{read_host_name(), std::min(count_available_cpus(), kMaxDefaultWorkerThreads)};
+  return *defaults;
+}
 
 Result<TradingMode> parse_trading_mode(const std::string& text) {
   for (const TradingMode mode : {TradingMode::kFleet, TradingMode::kLocal, TradingMode::kOff}) {

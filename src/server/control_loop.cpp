@@ -73,8 +73,7 @@ Result<std::unique_ptr<ControlLoop>> ControlLoop::start(const std::shared_ptr<co
 Result<std::unique_ptr<ControlLoop>> ControlLoop::resume(const std::shared_ptr<const Config>& config,
                                                          const Handover& handover,
                                                          std::unique_ptr<WarmingService> warming) {
-  if (Result<> prepared = warming->prepare_config(*config); !prepared)
-    return tl::unexpected(prepared.error());
+  if (Result<> prepared = warming->resume_config(*config); !prepared) return tl::unexpected(prepared.error());
   const Envelope& envelope = handover.envelope;
   std::unique_ptr<ControlLoop> control(new ControlLoop(config, &envelope));
   control->warming_ = std::move(warming);
@@ -165,6 +164,7 @@ Result<std::vector<std::string>> ControlLoop::save_state(Envelope& envelope) {
   envelope.max_page_count = arena_.get_max_page_count();
   envelope.arena_descriptor = arena_.get_descriptor();
   envelope.transport = transport_->save_state();
+  envelope.warming_records = warming_->get_file().get_saved_records();
   envelope.endpoints = tenants_->save_endpoints(sockets_);
   return control_plane_.save_state();
 }

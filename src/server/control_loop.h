@@ -67,7 +67,7 @@ class ControlLoop final : private ControlPlane::Host {
   boost::asio::io_context& get_io_context() { return loop_.get_context(); }
   int get_arena_descriptor() const { return arena_.get_descriptor(); }
 
-  const WarmingService& get_warming() const { return *warming_; }
+  WarmingService& get_warming() const { return *warming_; }
 
   // See fit_to_memory and get_free_pool_bytes.
   Result<Config> fit_config(Config config) const;

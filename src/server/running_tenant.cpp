@@ -42,7 +42,8 @@ RunningTenant::~RunningTenant() {
   resources_.maintenance.cancel_job(*job_);
 }
 
-void RunningTenant::apply_endpoint_config(const TenantConfig& config, bool resumes_warming) {
+void RunningTenant::apply_endpoint_config(const TenantConfig& config,
+                                          const std::optional<SavedWarmer>& warmer) {
   managed_->apply_config(config);
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, managed_->get_cache());
@@ -50,7 +51,7 @@ void RunningTenant::apply_endpoint_config(const TenantConfig& config, bool resum
     endpoint_->update_config(config);
   }
   if (config.warm_from != endpoint_config_.warm_from) {
-    replace_warming(config, resumes_warming);
+    replace_warming(config, warmer);
   } else if (warming_ && config != endpoint_config_) {
     warming_->update_config(config);
   }
@@ -58,7 +59,7 @@ void RunningTenant::apply_endpoint_config(const TenantConfig& config, bool resum
 }
 
 // WarmingService::prepare_config has recorded the end of the previous source.
-void RunningTenant::replace_warming(const TenantConfig& config, bool is_resumed) {
+void RunningTenant::replace_warming(const TenantConfig& config, const std::optional<SavedWarmer>& warmer) {
   warming_.reset();
   if (!config.warm_from) return endpoint_->set_warming_port(nullptr);
   WorkerExecutor executor = endpoint_->get_executor();
@@ -66,7 +67,7 @@ void RunningTenant::replace_warming(const TenantConfig& config, bool is_resumed)
       resources_.warming, config, resources_.arena.get_page_bytes(),
       CacheUpdater::Environment{get_cache(), executor.worker_index, std::move(executor.post_task)});
   endpoint_->set_warming_port(warming_->get_port());
-  warming_->start_warming(is_resumed);
+  warming_->start_warming(warmer);
 }
 
 void RunningTenant::release_addresses(const ListeningSockets& next) {

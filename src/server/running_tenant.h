@@ -41,9 +41,9 @@ class RunningTenant {
   Cache& get_cache() const { return *managed_->get_cache(); }
   ManagedCache& get_managed_cache() const { return *managed_; }
 
-  // Opens or updates the endpoint, unless it already has `config`. `resumes_warming` is the previous
-  // program's has_passed_cutover.
-  void apply_endpoint_config(const TenantConfig& config, bool resumes_warming = false);
+  // Opens or updates the endpoint, unless it already has `config`. `warmer` is the previous program's
+  // save_warmer.
+  void apply_endpoint_config(const TenantConfig& config, const std::optional<SavedWarmer>& warmer = {});
   // See TenantEndpoint::release_addresses.
   void release_addresses(const ListeningSockets& next);
   // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
@@ -58,10 +58,8 @@ class RunningTenant {
   std::optional<WarmingStatus> get_warming_status() const {
     return warming_ ? std::optional(warming_->get_status()) : std::nullopt;
   }
-  // Whether `warm_from` has admitted requests. Until then, the cache has only copies, which may be outdated.
-  bool has_passed_cutover() const {
-    return warming_ && warming_->get_port()->get_need() != WarmingPort::Need::kAll;
-  }
+  // See Warmer::save_state.
+  std::optional<SavedWarmer> save_warmer() const { return warming_ ? warming_->save_state() : std::nullopt; }
   Duration get_maintenance_cpu_time() const { return job_->get_cpu_time(); }
   const ObservedPageTransfer& get_transfer() const { return managed_->get_transfer(); }
 
@@ -71,8 +69,7 @@ class RunningTenant {
   bool is_maintained() const { return has_started_ && !managed_->is_paused(); }
   // Returns true if more work is ready.
   bool run_maintenance_step() const;
-  // `is_resumed` is that of TenantWarming::start_warming.
-  void replace_warming(const TenantConfig& config, bool is_resumed);
+  void replace_warming(const TenantConfig& config, const std::optional<SavedWarmer>& warmer);
 
   const TenantResources resources_;
   std::atomic<bool> has_started_{false};  // Set once `managed_` is.

@@ -155,7 +155,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config,
   return server->start_admin({}).map([&] { return std::move(server); });
 }
 
-// Clients wait for the control loop, so the usage file is read afterwards.
+// Clients wait for the control loop, so the usage history is read afterwards.
 Result<std::unique_ptr<Server>> Server::resume(const Handover& handover,
                                                const std::filesystem::path& config_path) {
   const Envelope& envelope = handover.envelope;
@@ -163,8 +163,8 @@ Result<std::unique_ptr<Server>> Server::resume(const Handover& handover,
   if (!restored) return tl::unexpected(restored.error());
   const auto config = std::make_shared<const Config>(std::move(restored->config));
   set_log_level(config->node.log_level);
-  Result<std::unique_ptr<ControlLoop>> control =
-      ControlLoop::resume(config, handover, std::make_unique<WarmingService>(*config, config_path));
+  Result<std::unique_ptr<ControlLoop>> control = ControlLoop::resume(
+      config, handover, std::make_unique<WarmingService>(*config, config_path, envelope.warming_records));
   if (!control) return tl::unexpected(control.error());
   // The previous program may have failed to write the records.
   const bool needs_save = !restored->records.empty();
@@ -174,8 +174,9 @@ Result<std::unique_ptr<Server>> Server::resume(const Handover& handover,
                        std::move(restored->records), needs_save},
       envelope.forwarders);
   const Duration pause = Clock::now() - envelope.pause_time;
-  auto store = call_until_stopped(
-      [config, config_path] { return std::make_unique<StateStore>(*config, config_path); });
+  auto store = call_until_stopped([config, config_path, history = envelope.usage_history] {
+    return std::make_unique<StateStore>(*config, config_path, history);
+  });
   if (!store) return make_error("the server is stopping, and its usage file is not read yet");
   std::unique_ptr<Server> server(
       new Server(config_path, std::move(*store), std::move(*control), std::move(placement)));
@@ -198,10 +199,7 @@ void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) 
     const std::unique_lock lock = placement_->lock_config();
     const std::shared_ptr<const Config> config = get_config();
     if (Result<> is_idle = placement_->check_idle(); !is_idle) return is_idle.error();
-    // The new program reads that file only after the commit.
-    if (Result<> readable = WarmingService(*config, config_path_).get_file().check_readable(*config);
-        !readable)
-      return readable.error();
+    if (Result<> saved = control_->get_warming().get_file().save_ends(); !saved) return saved.error();
     log_event(LogLevel::kInfo, "upgrade_started", "program={:?}", get_program_path().string());
     Envelope envelope{.last_reload_failed = last_reload_failed_,
                       .command = command,
@@ -215,9 +213,9 @@ void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) 
                       std::filesystem::absolute(config_path_).string());
     }
     save_files(/*is_stopping=*/true);
-    std::ignore = store_->wait_for_state_save();
-    return upgrade_server({*config, config_path_, *control_, *admin_, placement_->get_forwarding()},
-                          std::move(envelope));
+    return upgrade_server(
+        {*config, config_path_, *control_, *admin_, placement_->get_forwarding(), store_->get_usage()},
+        std::move(envelope));
   });
 }
 

@@ -16,9 +16,9 @@ constexpr Duration kRetryInterval = std::chrono::seconds(10);
 }  // namespace
 
 struct StateStore::Files {
-  Files(const Config& config, const std::filesystem::path& config_path)
+  Files(const Config& config, const std::filesystem::path& config_path, std::string_view usage_history)
       : state_file{get_state_path(config, config_path, "state"), config.node.name, SavedState::kVersion},
-        usage(get_state_path(config, config_path, "usage"), config.node.name) {}
+        usage(get_state_path(config, config_path, "usage"), config.node.name, usage_history) {}
 
   // Runs on the writer's thread.
   Result<> write_state(SavedState state) {
@@ -38,8 +38,9 @@ struct StateStore::Files {
   Result<> outcome;  // Of the latest write_state.
 };
 
-StateStore::StateStore(const Config& config, const std::filesystem::path& config_path)
-    : files_(std::make_shared<Files>(config, config_path)) {}
+StateStore::StateStore(const Config& config, const std::filesystem::path& config_path,
+                       std::string_view usage_history)
+    : files_(std::make_shared<Files>(config, config_path, usage_history)) {}
 
 StateStore::~StateStore() {
   if (!writer_.wait_for_writes(kSaveTimeout))

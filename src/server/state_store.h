@@ -14,8 +14,9 @@ namespace memtide {
 
 class StateStore {
  public:
-  // Loads the usage file.
-  StateStore(const Config& config, const std::filesystem::path& config_path);
+  // Loads the usage file, unless there is a `usage_history` from UsageRecorder::encode_history.
+  StateStore(const Config& config, const std::filesystem::path& config_path,
+             std::string_view usage_history = {});
   // Waits up to 5 s for unfinished writes.
   ~StateStore();
   StateStore(const StateStore&) = delete;

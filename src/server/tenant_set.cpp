@@ -107,7 +107,8 @@ std::map<std::string, SavedEndpoint> TenantSet::save_endpoints(const TenantSocke
   for (const auto& [id, tenant] : tenants_) {
     SavedEndpoint& endpoint = saved[tenant->get_name()] = tenant->get_endpoint().save_connections();
     endpoint.listeners = save_listeners(sockets.at(tenant->get_name()));
-    endpoint.has_passed_cutover = tenant->has_passed_cutover();
+    endpoint.warmer = tenant->save_warmer();
+    endpoint.has_passed_cutover = endpoint.warmer && !endpoint.warmer->copy_write_counts;
   }
   return saved;
 }
@@ -121,7 +122,9 @@ Result<> TenantSet::restore_endpoints(const Config& config,
     RunningTenant* running = find_tenant(tenant.name);
     if (running == nullptr || !saved.contains(tenant.name))
       return make_error("the state lacks tenant {:?}", tenant.name);
-    running->apply_endpoint_config(tenant, saved.at(tenant.name).has_passed_cutover);
+    const SavedEndpoint& endpoint = saved.at(tenant.name);
+    running->apply_endpoint_config(
+        tenant, endpoint.has_passed_cutover ? endpoint.warmer.value_or(SavedWarmer()) : endpoint.warmer);
   }
   const std::unique_ptr<ThreadPause> pause = resources_.frontend.pause_threads();
   for (const auto& [id, tenant] : tenants_) {

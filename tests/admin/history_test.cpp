@@ -32,7 +32,7 @@ class HistoryTest : public testing::Test {
 };
 
 TEST_F(HistoryTest, BorrowingAvoidsMissesAndLendingAddsThem) {
-  record_seconds(10, 200);
+  record_seconds(11, 200);
   EXPECT_DOUBLE_EQ(history_.get_recent_rates("shop").gets, 1000);
   EXPECT_NEAR(history_.get_recent_rates("shop").misses_avoided, 200, 1e-6);
   record_seconds(10, 80);
@@ -51,6 +51,15 @@ TEST_F(HistoryTest, GetsThatALenderFailsAreNotAvoidedMisses) {
     EXPECT_NEAR(history_.get_latest_sample("shop").misses_avoided - previous_count, expected_count, 1e-6);
   }
   EXPECT_EQ(history_.get_latest_sample("shop").misses_added, 0);
+}
+
+TEST_F(HistoryTest, CountersFromBeforeTheFirstSampleAreNoInterval) {
+  cache_.counters[Counter::kGetHits] = 1'000'000;
+  ServerSnapshot snapshot{.caches = {{"shop", cache_}}};
+  snapshot.tracker.tenants = {{.settings = {.name = "shop", .size_pages = 100}, .local_pages = 200}};
+  const TenantInterval interval = history_.record_snapshot(snapshot, get_curve, now_).at(0);
+  EXPECT_EQ(interval.gets, 0);
+  EXPECT_EQ(interval.misses_avoided, 0);
 }
 
 TEST_F(HistoryTest, EmptyBorrowedPagesAvoidNothing) {

@@ -73,6 +73,32 @@ def test_reload_names_the_remedy_for_a_release_without_that_command(server):
     assert "SIGHUP" in result.stderr
 
 
+@pytest.mark.parametrize("version, has_notice", [("0.3.0", True), ("0.4.0", False)])
+def test_drain_gives_a_notice_only_to_a_release_that_requires_one(server, version, has_notice):
+    commands = []
+
+    class EarlierReleaseHandler(http.server.BaseHTTPRequestHandler):
+        def send_document(self, document):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(document).encode())
+
+        def do_GET(self):
+            self.send_document(server.get_json(self.path) | {"version": version})
+
+        def do_POST(self):
+            commands.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_document({"draining": True})
+
+    with http.server.HTTPServer(("127.0.0.1", 0), EarlierReleaseHandler) as mock:
+        threading.Thread(target=mock.serve_forever).start()
+        try:
+            run_memtide("drain", "--no-wait", "--admin", f"127.0.0.1:{mock.server_port}")
+        finally:
+            mock.shutdown()
+    assert ["notice" in arguments for arguments in commands] == [has_notice]
+
+
 def test_the_program_has_the_version_of_its_release(server):
     assert run_memtide("--version").stdout == "memtide 0.5.0\n" and server.get_status()["version"] == "0.5.0"
 

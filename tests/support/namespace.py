@@ -1,8 +1,9 @@
-"""Runs a test that has the marker `own_network` in network and mount namespaces of its own.
+"""Runs a test that has the marker `own_network` in network, mount and UTS namespaces of its own.
 
-There it has only a loopback interface, and may drop packets and replace system files.
+There it has only a loopback interface, and may drop packets, replace system files and change the host name.
 """
 
+import errno
 import os
 import re
 import socket
@@ -16,7 +17,7 @@ import pytest
 
 from support.processes import SOURCE_DIRECTORY
 
-UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net", "--mount"]
+UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net", "--mount", "--uts"]
 INSIDE_VARIABLE = "MEMTIDE_TEST_IS_IN_NAMESPACE"
 
 
@@ -57,6 +58,19 @@ def count_dropped_packets() -> int:
     """Call it inside drop_packets."""
     rules = subprocess.check_output(["nft", "list", "table", "inet", "faults"], text=True)
     return sum(map(int, re.findall(r"counter packets (\d+)", rules)))
+
+
+def mount_small_file_system(directory: Path) -> Path:
+    assert is_in_namespace()
+    directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", directory], check=True)
+    return directory
+
+
+def fill_file_system(directory: Path) -> None:
+    """Requires a result of mount_small_file_system."""
+    with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+        (directory / "filler").write_bytes(bytes(2 << 20))
 
 
 def replace_hosts_file(directory: Path, addresses_by_name: dict[str, list[str]]) -> None:

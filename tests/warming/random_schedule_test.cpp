@@ -89,7 +89,7 @@ class RandomSchedule {
   void restart_tenant(Warmer::Start start) {
     for (Client& client : clients_) client = {simulation_.connect_client()};
     if (start == Warmer::Start::kNew) TestClient(simulation_.tenant).flush_items();
-    simulation_.start_warmer(start);
+    start == Warmer::Start::kNew ? simulation_.start_warmer() : simulation_.upgrade_warmer();
   }
 
   std::string choose_key() { return fmt::format("k{}", choose(kKeyCount)); }

@@ -8,6 +8,8 @@ import subprocess
 import threading
 import time
 
+from pymemcache.client.base import Client
+
 from support.fleet import HOST, TIMEOUT_SECONDS, Fleet, is_listening
 from support.processes import start_process, wait_until
 from support.text_connection import TextConnection, format_store
@@ -39,6 +41,9 @@ class Memcached:
         if self._last_token > 0:
             stores = format_store(b"token", b"", b" noreply") * self._last_token
             assert TextConnection(self.endpoint).send_request(stores + b"mn\r\n") == b"MN"
+
+    def connect(self) -> Client:
+        return Client(self.endpoint, default_noreply=False, no_delay=True, timeout=TIMEOUT_SECONDS)
 
     def kill_after_last_token(self) -> None:
         """The next start skips the CAS tokens issued so far. memcached repeats them, so an old `cas` could succeed."""

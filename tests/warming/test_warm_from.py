@@ -3,10 +3,10 @@
 import json
 import subprocess
 import time
+from unittest.mock import ANY
 from urllib.parse import unquote_to_bytes
 
 import pytest
-from pymemcache.client.base import Client
 
 from support.fleet import TIMEOUT_SECONDS, make_tenant
 from support.processes import run_memtide, wait_until
@@ -21,10 +21,6 @@ MEMCACHED_TOOL = "/usr/share/memcached/scripts/memcached-tool"
 def memcached(fleet):
     with Memcached(fleet) as source:
         yield source
-
-
-def connect_client(endpoint):
-    return Client(endpoint, default_noreply=False, no_delay=True, timeout=TIMEOUT_SECONDS)
 
 
 def start_server(fleet, **keys):
@@ -43,7 +39,7 @@ def wait_for_state(server, state):
 
 def test_migration_keeps_items_flags_and_ttls_and_the_way_back(fleet, memcached):
     items = {f"cart:{index}": b"%d" % index * 20 for index in range(3000)} | {"large": bytes(range(256)) * 3500}
-    source = connect_client(memcached.endpoint)
+    source = memcached.connect()
     assert source.set_many(items) == []
     start_time = time.monotonic()
     assert TextConnection(memcached.endpoint).send_request(b"ms AAEg 2 b F77 T5000\r\n41\r\n") == b"HD"
@@ -63,20 +59,18 @@ def test_migration_keeps_items_flags_and_ttls_and_the_way_back(fleet, memcached)
     assert 4998 - (time.monotonic() - start_time) <= int(ttl[1:]) <= 5002
 
     memcached.kill()
-    copies = client.get_many([*items, "cart:2"])
-    # memcached's dump skips an item whose lock another of its threads holds.
-    assert copies.items() <= items.items() and len(copies) >= 0.99 * len(items)
+    assert client.get_many([*items, "cart:2"]) == items
 
 
 def test_status_does_not_show_copied_before_the_copy_is_complete(fleet, memcached):
-    assert connect_client(memcached.endpoint).set_many({f"cart:{index}": bytes(8000) for index in range(3000)}) == []
+    assert memcached.connect().set_many({f"cart:{index}": bytes(8000) for index in range(3000)}) == []
     server = start_server(fleet, warm_from=memcached.address, warm_bandwidth="16KiB/s")
     output = server.run_command("status").stdout
     assert "Warming:  1 " in output and "copied" not in output
 
 
 def test_end_after_a_timeout_outlasts_a_crash_and_a_damaged_file_stops_the_start(fleet, memcached):
-    source = connect_client(memcached.endpoint)
+    source = memcached.connect()
     assert source.set("cart", b"old")
     memcached.pause()
     server = start_server(fleet, warm_from=memcached.address, warm_timeout="200ms")
@@ -90,7 +84,8 @@ def test_end_after_a_timeout_outlasts_a_crash_and_a_damaged_file_stops_the_start
     server.stop()
 
     path = server.config_path.with_suffix(".warming.json")
-    assert json.loads(path.read_text())["sources"] == [{"tenant": "carts", "source": memcached.address, "ended": True}]
+    assert json.loads(path.read_text())["sources"] == [
+        {"tenant": "carts", "source": memcached.address, "id": ANY, "ended": True}]
     path.write_text("{")
     assert str(path) in run_memtide("serve", "--config", server.config_path, expected_code=1).stderr
 
@@ -120,7 +115,7 @@ def test_reload_adds_a_memtide_source_and_removing_it_is_final(fleet):
 
 
 def test_start_without_the_setting_ends_warming(fleet, memcached):
-    assert connect_client(memcached.endpoint).set("cart", b"old")
+    assert memcached.connect().set("cart", b"old")
     server = start_server(fleet, warm_from=memcached.address)
     del server.get_tenant_config("carts")["warm_from"]
     server.restart()
@@ -143,7 +138,7 @@ def test_tenant_does_not_warm_from_itself(fleet):
 
 
 def test_upgrade_continues_warming_and_a_dump(fleet, memcached):
-    source = connect_client(memcached.endpoint)
+    source = memcached.connect()
     assert source.set_many({"a": b"old", "b": b"old"}) == []
     server = start_server(fleet, warm_from=memcached.address)
     # Each byte of the padding takes three in the dump, which so exceeds the sockets' buffers.
@@ -162,7 +157,7 @@ def test_upgrade_continues_warming_and_a_dump(fleet, memcached):
 
 
 def test_upgrade_before_the_cutover_keeps_no_outdated_copy(fleet, memcached):
-    source = connect_client(memcached.endpoint)
+    source = memcached.connect()
     assert source.set("a", b"old")
     server = start_server(fleet, warm_from=memcached.address)
     wait_until(lambda: get_warming(server)["copied_items"] > 0, "a copy")

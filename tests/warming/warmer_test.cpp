@@ -1,4 +1,5 @@
 // The rules of `warm_from`, one at a time.
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -10,6 +11,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr int kTimeoutTickCount = WarmingSimulation::kTimeoutTickCount;
+constexpr std::string_view kMarkerRequest = "mg memtide:warm_from: v\r\n";
 
 class WarmerTest : public testing::Test {
  protected:
@@ -222,7 +224,8 @@ TEST_F(WarmerTest, WriteToASilentSourceWaitsForTheDurableEndWhichIsFinal) {
     const size_t exchange_count = simulation_.source_exchange_count;
     simulation_.run_ticks(100);
     EXPECT_EQ(simulation_.exchange("mg k v\r\nmg other v\r\n"), "EN\r\nEN\r\n");
-    EXPECT_EQ(simulation_.source_exchange_count, exchange_count);
+    EXPECT_EQ(simulation_.source_exchange_count, exchange_count + 1);  // The marker of the end.
+    EXPECT_EQ(simulation_.ask_source(kMarkerRequest), "VA 5\r\nended\r\n");
     simulation_.start_warmer();
   }
 }
@@ -335,6 +338,141 @@ TEST_F(WarmerTest, SourceInUsePostponesTheCopyAndLaterWritesAreCounted) {
   simulation_.ask_source("incr k 1\r\n");
   simulation_.run_ticks(100);
   EXPECT_EQ(simulation_.get_status().foreign_writes, 1);
+}
+
+TEST_F(WarmerTest, MarkerOfAnotherRecordEndsWarmingBeforeAnyFetch) {
+  start_serving();
+  ++simulation_.settings.id;
+  simulation_.start_warmer();
+  EXPECT_EQ(simulation_.exchange("mg k v\r\nmd other\r\n"), "EN\r\nNF\r\n");
+  EXPECT_TRUE(simulation_.is_end_durable);
+  EXPECT_THAT(simulation_.get_status().last_error, HasSubstr("marker"));
+}
+
+TEST_F(WarmerTest, SourceThatHidesItsMarkerIsNotUsed) {
+  start_serving();
+  ++simulation_.settings.id;
+  simulation_.rewrite_requests = [](const std::string& requests) {
+    return absl::StrReplaceAll(requests, {{"mg memtide:", "mg absent:"}});
+  };
+  simulation_.start_warmer();
+  simulation_.exchange("mg k v\r\n");
+  simulation_.run_ticks(100);
+  EXPECT_EQ(simulation_.exchange(""), "EN\r\n");
+  EXPECT_EQ(simulation_.tenant.get_usage().item_count, 0);
+}
+
+TEST_F(WarmerTest, MarkerReturnsAfterAFlushAndCountsAsNoWrite) {
+  start_serving();
+  simulation_.exchange("flush_all\r\n");
+  simulation_.run_ticks(100);
+  EXPECT_EQ(simulation_.ask_source(kMarkerRequest), "VA 1\r\n0\r\n");
+  EXPECT_EQ(simulation_.get_status().foreign_writes, 0);
+  EXPECT_EQ(simulation_.tenant.get_usage().item_count, 0);
+}
+
+TEST_F(WarmerTest, RecacheTokenOfAStaleItemStaysForTheSourcesClients) {
+  simulation_.ask_source("md k I\r\nmd other I\r\n");
+  simulation_.start_warmer();
+  simulation_.run_ticks(50);
+  ASSERT_EQ(get_state(), WarmingState::kCopied);
+  EXPECT_EQ(simulation_.exchange("mg other v\r\n"), "EN\r\n");
+  for (const char* request : {"mg k\r\n", "mg other\r\n"})
+    EXPECT_THAT(simulation_.ask_source(request), HasSubstr(" W"));
+}
+
+TEST_F(WarmerTest, CopyContinuesWhileTheSourceMissesAKeyThatItLists) {
+  simulation_.rewrite_requests = [](const std::string& requests) {
+    return absl::StrReplaceAll(requests, {{"mg k ", "mg absent "}});
+  };
+  simulation_.start_warmer();
+  simulation_.run_ticks(1000);
+  EXPECT_EQ(get_state(), WarmingState::kCopying);
+  EXPECT_THAT(simulation_.get_status().last_error, HasSubstr("missed 1 keys"));
+  simulation_.rewrite_requests = nullptr;
+  simulation_.run_ticks(110);
+  EXPECT_EQ(get_state(), WarmingState::kCopied);
+  EXPECT_EQ(get_local_value("k"), "10");
+}
+
+TEST_F(WarmerTest, DumpThatIsShorterThanTheItemCountIsRepeated) {
+  simulation_.rewrite_requests = [](const std::string& requests) {
+    return absl::StrReplaceAll(requests, {{"lru_crawler metadump all", "get absent"}});
+  };
+  simulation_.start_warmer();
+  simulation_.run_ticks(150);
+  EXPECT_EQ(get_state(), WarmingState::kCopying);
+  simulation_.rewrite_requests = nullptr;
+  simulation_.run_ticks(110);
+  EXPECT_EQ(get_state(), WarmingState::kCopied);
+  EXPECT_EQ(get_local_value("k"), "10");
+}
+
+TEST_F(WarmerTest, RaisedValueLimitCopiesWhatWasSkipped) {
+  simulation_.settings.max_value_bytes = 1;
+  simulation_.start_warmer();
+  simulation_.run_ticks(5);
+  ASSERT_EQ(get_state(), WarmingState::kCopied);
+  ASSERT_EQ(get_local_value("k"), std::nullopt);
+  simulation_.settings.max_value_bytes = 2;
+  simulation_.update_settings();
+  EXPECT_EQ(get_state(), WarmingState::kCopying);
+  simulation_.run_ticks(5);
+  EXPECT_EQ(get_local_value("k"), "10");
+}
+
+TEST_F(WarmerTest, SourceWithoutBase64KeysStillGivesTheOthers) {
+  simulation_.ask_source("ms AAEg 1 b\r\nb\r\n");
+  simulation_.rewrite_requests = [](const std::string& requests) {
+    return absl::StrReplaceAll(requests, {{" b ", " y "}});
+  };
+  start_serving();
+  simulation_.run_ticks(5);
+  EXPECT_EQ(get_state(), WarmingState::kCopied);
+  EXPECT_EQ(simulation_.tenant.get_usage().item_count, 2);
+  EXPECT_THAT(simulation_.get_status().last_error, HasSubstr("binary key"));
+}
+
+TEST_F(WarmerTest, UpgradeBeforeTheCutoverKeepsTheCopies) {
+  simulation_.start_warmer();
+  simulation_.run_ticks(5);
+  simulation_.refuses_connections = true;
+  simulation_.upgrade_warmer();
+  simulation_.exchange("mg k v\r\n");
+  simulation_.run_ticks(10);
+  EXPECT_EQ(simulation_.exchange(""), "VA 2\r\n10\r\n");
+}
+
+TEST_F(WarmerTest, UpgradeAtAnyStepOfTheCutoverKeepsNoOutdatedCopy) {
+  for (int step_count = 0; step_count < 8; ++step_count) {
+    simulation_.start_warmer();
+    simulation_.run_ticks(5);
+    simulation_.ask_source("incr k 1\r\n");
+    simulation_.connect_client()->send_request("mg k v\r\n");
+    for (int step = 0; step < step_count; ++step) {
+      std::ignore = simulation_.run_callback() || simulation_.run_worker_task() ||
+                    simulation_.execute_at_source() || simulation_.deliver_replies();
+    }
+    simulation_.upgrade_warmer();
+    EXPECT_EQ(simulation_.exchange("mg k v\r\n"), simulation_.ask_source("mg k v\r\n")) << step_count;
+  }
+}
+
+TEST_F(WarmerTest, WritesAtASourceThatWasUnreachableAtTheCutoverDiscardTheCopiesOnItsReturn) {
+  for (const bool is_upgraded : {false, true}) {
+    simulation_.start_warmer();
+    simulation_.run_ticks(5);
+    simulation_.refuses_connections = true;
+    simulation_.reset_links();
+    simulation_.ask_source("incr k 1\r\n");
+    simulation_.exchange("mg other v\r\n");
+    simulation_.run_ticks(10);
+    ASSERT_EQ(simulation_.exchange(""), "VA 1\r\nx\r\n");
+    if (is_upgraded) simulation_.upgrade_warmer();
+    simulation_.refuses_connections = false;
+    simulation_.run_ticks(10);
+    EXPECT_EQ(simulation_.exchange("mg k v\r\n"), simulation_.ask_source("mg k v\r\n"));
+  }
 }
 
 TEST_F(WarmerTest, StartDiscardsEarlierItemsBeforeAnyGet) {

@@ -60,7 +60,7 @@ void WarmingSimulation::stop_warmer() {
   on_saved_ = nullptr;
 }
 
-void WarmingSimulation::start_warmer(Warmer::Start start) {
+void WarmingSimulation::start_warmer(Warmer::Start start, const SavedWarmer& saved) {
   stop_warmer();
   updater_ = std::make_shared<CacheUpdater>(CacheUpdater::Environment{
       .cache = tenant.get_cache(),
@@ -68,7 +68,8 @@ void WarmingSimulation::start_warmer(Warmer::Start start) {
       .get_time = [this] { return tenant.get_time(); },
       .get_unix_time = [this] { return tenant.get_unix_time(); }});
   first_client_.get_tenant().warming_ports[0] = std::make_shared<Port>(*this);
-  warmer_.emplace(static_cast<WarmingHost&>(*this), settings, is_end_durable ? Warmer::Start::kEnded : start);
+  warmer_.emplace(static_cast<WarmingHost&>(*this), settings, is_end_durable ? Warmer::Start::kEnded : start,
+                  saved);
 }
 
 std::shared_ptr<WarmingSimulation::Connection> WarmingSimulation::select_connection(size_t choice) {
@@ -81,9 +82,10 @@ bool WarmingSimulation::execute_at_source(size_t choice, size_t max_bytes) {
   const std::shared_ptr<Connection> connection = select_connection(choice);
   if (is_source_paused || connection == nullptr || connection->requests.empty()) return false;
   const bool is_refused = refuses_dumps && connection->requests.starts_with(kSourceDumpRequest);
-  connection->replies += is_refused
-                             ? "BUSY currently processing crawler request\r\n"
-                             : connection->session->send_request(connection->requests.substr(0, max_bytes));
+  std::string requests = connection->requests.substr(0, max_bytes);
+  if (rewrite_requests) requests = rewrite_requests(std::move(requests));
+  connection->replies += is_refused ? "BUSY currently processing crawler request\r\n"
+                                    : connection->session->send_request(requests);
   connection->replies += std::exchange(injected_reply, {});
   connection->requests.erase(0, max_bytes);
   ++source_exchange_count;

@@ -24,7 +24,13 @@ class WarmingSimulation final : private WarmingHost {
   WarmingSimulation& operator=(const WarmingSimulation&) = delete;
 
   // Replaces the warmer, as a new process does: what is in flight is lost. It has ended if that is durable.
-  void start_warmer(Warmer::Start start = Warmer::Start::kNew);
+  void start_warmer(Warmer::Start start = Warmer::Start::kNew, const SavedWarmer& saved = {});
+  // Likewise, with the state that an upgrade carries.
+  void upgrade_warmer() {
+    const std::optional<SavedWarmer> saved = warmer_->save_state();
+    start_warmer(saved ? Warmer::Start::kResumed : Warmer::Start::kNew, saved.value_or(SavedWarmer()));
+  }
+  void update_settings() { warmer_->update_settings(settings); }
   std::unique_ptr<SessionClient> connect_client() { return std::make_unique<SessionClient>(&first_client_); }
   WarmingStatus get_status() const { return warmer_->get_status(); }
 
@@ -51,6 +57,8 @@ class WarmingSimulation final : private WarmingHost {
   WarmingSettings settings{.timeout = kTimeoutTickCount * kWarmingTickInterval,
                            .bytes_per_second = kMiB,
                            .max_value_bytes = 20'000};
+  // Changes the bytes that the source receives next. It may be empty.
+  std::function<std::string(std::string)> rewrite_requests;
   std::string injected_reply;  // Follows the source's next replies, once.
   bool is_source_paused = false;
   bool refuses_connections = false;

@@ -82,8 +82,9 @@ std::vector<TenantInterval> History::record_snapshot(const ServerSnapshot& snaps
         sample.evictions < previous.evictions) {
       // Reloads have removed the tenant and added a new one with its name.
       series_.erase(name);
-      previous = {};
     }
+    // The counters may have come with an upgrade or a move, so the first sample is only a baseline.
+    if (!series_.contains(name)) previous = sample;
     const CacheUsage& usage = cache->second.usage;
     TenantInterval& interval = intervals.emplace_back(
         TenantInterval{.tenant = name,

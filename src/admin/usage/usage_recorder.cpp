@@ -16,10 +16,12 @@ constexpr Duration kMaxSaveInterval = 1h;
 
 }  // namespace
 
-UsageRecorder::UsageRecorder(std::filesystem::path path, std::string node)
+UsageRecorder::UsageRecorder(std::filesystem::path path, std::string node, std::string_view encoded_history)
     : file_{std::move(path), std::move(node), UsageHistory::kVersion} {
-  file_.load_document(
-      [this](const nlohmann::json& document) { history_ = UsageHistory::decode_periods(document); });
+  const auto read = [this](const nlohmann::json& document) {
+    history_ = UsageHistory::decode_periods(document);
+  };
+  if (!file_.parse_document(encoded_history, read)) file_.load_document(read);
 }
 
 void UsageRecorder::record_intervals(const std::vector<TenantInterval>& intervals, UnixSeconds now) {
@@ -32,6 +34,11 @@ void UsageRecorder::record_intervals(const std::vector<TenantInterval>& interval
 std::string UsageRecorder::format_usage(const Config& config, UnixSeconds since) const {
   const std::scoped_lock lock(mutex_);
   return memtide::format_usage(history_, config, since);
+}
+
+std::string UsageRecorder::encode_history() const {
+  const std::scoped_lock lock(mutex_);
+  return file_.format_document(history_.encode_periods());
 }
 
 void UsageRecorder::save_if_due(TimePoint now) {

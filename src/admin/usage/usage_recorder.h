@@ -11,11 +11,12 @@ namespace memtide {
 
 class UsageRecorder {
  public:
-  // Loads the file.
-  UsageRecorder(std::filesystem::path path, std::string node);
+  // Continues `encoded_history`, which is a result of encode_history. Without one, it loads the file.
+  UsageRecorder(std::filesystem::path path, std::string node, std::string_view encoded_history = {});
 
   void record_intervals(const std::vector<TenantInterval>& intervals, UnixSeconds now);
   std::string format_usage(const Config& config, UnixSeconds since) const;
+  std::string encode_history() const;
 
   // Saves soon after gets, less often as the file grows, and hourly without gets. Logs the first of a run of
   // failures. Calls of these two must not overlap.

@@ -57,6 +57,13 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
       });
 }
 
+Result<> overwrite_file(const std::filesystem::path& path, std::string_view contents) {
+  std::fstream file(path, std::ios::binary | std::ios::in | std::ios::out);
+  file << contents << std::flush;
+  if (!file) return make_error("cannot write {}: {}", path.string(), describe_errno());
+  return sync_path(path).and_then([&] { return sync_path(std::filesystem::absolute(path).parent_path()); });
+}
+
 // replace_file keeps the mode of its temporary file.
 Result<> replace_secret_file(const std::filesystem::path& path, std::string_view contents) {
   const std::string temporary_path = path.string() + ".new";

@@ -19,6 +19,10 @@ Result<> write_file(const std::filesystem::path& path, std::string_view contents
 // Like write_file, but atomic and durable: after a crash the file has its old or its new contents.
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents);
 
+// Durably replaces the first bytes of an existing file. That is not atomic, but needs no free space, except
+// on a file system that copies on write.
+Result<> overwrite_file(const std::filesystem::path& path, std::string_view contents);
+
 // Like replace_file, but only this user can ever read the contents.
 Result<> replace_secret_file(const std::filesystem::path& path, std::string_view contents);
 

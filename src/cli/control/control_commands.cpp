@@ -24,6 +24,15 @@ constexpr Duration kImmediateStatusTimeout = std::chrono::seconds(1);
 // Above the longest lease_term, which is a reload's notice, and below systemd's timeout.
 constexpr Duration kMaxReloadWait = std::chrono::seconds(60);
 constexpr uint64_t kMaxComparedBytes = 16 * kMiB;
+// A drain ends with its last page, so this only bounds the wait for a borrower that returns none.
+constexpr Duration kFallbackDrainNotice = std::chrono::minutes(10);
+
+// The releases before 0.4.0 have no drain without a notice, and are drained by this program for their
+// upgrade.
+bool needs_drain_notice(const json& status) {
+  const std::string version = status.value("version", "");
+  return version.starts_with("0.1.") || version.starts_with("0.2.") || version.starts_with("0.3.");
+}
 
 // A running server that neither gossips with `entry` nor knows it belongs to another fleet.
 bool is_running_in_fleet(const ClientOptions& client, const MemberSnapshot& member,
@@ -162,7 +171,8 @@ int run_drain(const ClientOptions& client, const DrainOptions& options) {
   BorrowerLosses losses =
       watch_borrowers(client, *target, options.skips_wait || options.notice == Duration::zero());
   json arguments = json::object();
-  if (options.notice) arguments["notice"] = fmt::format("{:f}s", to_seconds(*options.notice));
+  if (options.notice || needs_drain_notice(target->status))
+    arguments["notice"] = fmt::format("{:f}s", to_seconds(options.notice.value_or(kFallbackDrainNotice)));
   Result<json> response = send_command(client, server, "/v1/drain", arguments);
   if (!response || options.skips_wait) {
     const std::string restart_clause = response ? record_own_items(target->status, *response) : "";

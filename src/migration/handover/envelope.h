@@ -34,7 +34,7 @@ struct Envelope {
   void visit_state(auto& visit) {
     visit(process_id, release, pause_time, unix_clock_offset, config_files, worker_count, last_reload_failed,
           incarnation, max_page_count, arena_descriptor, transport, endpoints, admin_listeners, command,
-          foreign_descriptors, placements, forwarders);
+          foreign_descriptors, placements, forwarders, host_name, warming_records, usage_history);
   }
 
   // All that the server owns.
@@ -91,6 +91,10 @@ struct Envelope {
   std::vector<int> foreign_descriptors;  // Those that the process had at its first start, such as a lock's.
   std::string placements;  // The records in force, as in their file. Empty if no tenant has ever moved.
   std::vector<SavedForwarder> forwarders;
+  // Release 0.4.0 lacks the rest, so the program after it reads the machine and the files instead.
+  std::string host_name;                                      // Of HostDefaults.
+  std::optional<std::vector<WarmingRecord>> warming_records;  // See WarmingFile::get_saved_records.
+  std::string usage_history;                                  // As in its file.
 };
 
 }  // namespace memtide

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/system/address.h"
+#include "migration/handover/saved_warming.h"
 
 namespace memtide {
 
@@ -200,7 +201,8 @@ struct SavedForwarder {
 
 struct SavedEndpoint {
   void visit_state(auto& visit) {
-    visit(listeners, connections, accepted_count, recent_deletes, flush_time, start_time, has_passed_cutover);
+    visit(listeners, connections, accepted_count, recent_deletes, flush_time, start_time, has_passed_cutover,
+          warmer);
   }
 
   std::vector<SavedListener> listeners;
@@ -209,7 +211,8 @@ struct SavedEndpoint {
   std::string recent_deletes;  // These two are of RecentDeletes.
   TimePoint flush_time = TimePoint::min();
   std::optional<TimePoint> start_time;  // Of the tenant.
-  bool has_passed_cutover = false;      // See RunningTenant::has_passed_cutover.
+  bool has_passed_cutover = false;      // All that release 0.4.0 has of `warmer`.
+  std::optional<SavedWarmer> warmer;    // See Warmer::save_state.
 };
 
 }  // namespace memtide

@@ -1,5 +1,7 @@
 #include "migration/warming/bulk_copier.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -11,9 +13,10 @@ constexpr size_t kMaxBatchKeyCount = 128;
 constexpr uint64_t kMaxBatchBytes = 128 * kKiB;
 // A key's line in the dump. Its request and the reply's header take as much again.
 constexpr int64_t kBytesPerKey = 100;
-// memcached's dump misses items that move between its LRU lists, so passes repeat until one copies nothing.
-constexpr uint32_t kMaxPassCount = 3;
-// memcached refuses a dump while its crawler is busy.
+// memcached's dump omits items that are locked or move between its LRU lists. `curr_items` shows that, but
+// also counts expired items, so this many short dumps without a new key end the copy too.
+constexpr uint32_t kMaxEmptyPassCount = 3;
+// After a pass without progress. memcached refuses a dump while its crawler is busy.
 constexpr uint32_t kRetryTickCount = std::chrono::seconds(1) / kWarmingTickInterval;
 
 }  // namespace
@@ -28,7 +31,7 @@ void BulkCopier::on_tick() {
   if (pass_ == nullptr) {
     pass_ = std::make_shared<Pass>(Pass{.link = host_.open_link()});
     pass_->link->write_bytes(kSourceDumpRequest);
-    status_.listed_keys = 0;
+    status_.listed_keys = missed_count_ = 0;
   }
   if (!pass_->is_waiting) continue_pass();
 }
@@ -38,7 +41,7 @@ void BulkCopier::cancel_pass() { pass_.reset(); }
 void BulkCopier::restart_copy() {
   cancel_pass();
   state_ = WarmingState::kCopying;
-  finished_pass_count_ = 0;
+  empty_pass_count_ = 0;
   copied_before_pass_ = status_.copied_items;
 }
 
@@ -56,9 +59,10 @@ void BulkCopier::continue_pass() {
     pass.has_listed_all = reply->type == SourceReply::Type::kEnd;
     if (pass.has_listed_all || reply->type == SourceReply::Type::kConfirmation) continue;
     if (reply->type != SourceReply::Type::kListedKey)
-      return fail_pass(reply->type == SourceReply::Type::kError ? reply->text : "the dump is malformed");
+      return fail_pass(reply->is_error() ? reply->text : "the dump is malformed");
     ++status_.listed_keys;
     credit_bytes_ -= kBytesPerKey;
+    if (reply->text.starts_with(kMarkerPrefix)) continue;
     batch_bytes += item_sizes[reply->text] = reply->number;
     keys.push_back(std::move(reply->text));
   }
@@ -101,7 +105,15 @@ void BulkCopier::fetch_keys(const std::vector<std::string>& keys) {
 void BulkCopier::finish_pass() {
   cancel_pass();
   const bool has_copied = std::exchange(copied_before_pass_, status_.copied_items) != status_.copied_items;
-  if (++finished_pass_count_ == kMaxPassCount || !has_copied) state_ = WarmingState::kCopied;
+  // A source whose lender is silent misses items that it still has. One that is gone is not listed again.
+  if (missed_count_ > 0)
+    status_.last_error = fmt::format("the source has missed {} keys that it lists", missed_count_);
+  empty_pass_count_ = has_copied || missed_count_ > 0 ? 0 : empty_pass_count_ + 1;
+  if (empty_pass_count_ >= (status_.listed_keys >= status_.source_items ? 1 : kMaxEmptyPassCount)) {
+    state_ = WarmingState::kCopied;
+  } else if (!has_copied) {
+    retry_tick_count_ = kRetryTickCount;
+  }
 }
 
 void BulkCopier::fail_pass(std::string error) {

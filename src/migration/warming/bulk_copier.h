@@ -18,7 +18,8 @@ class BulkCopier {
  public:
   using Fetcher = std::function<void(std::shared_ptr<WarmingTicket>)>;
 
-  // The references outlive it. It sets `listed_keys` and `last_error` of `status`, and reads `copied_items`.
+  // The references outlive it. It sets `listed_keys` and `last_error` of `status`, and reads `copied_items`
+  // and `source_items`.
   BulkCopier(WarmingHost& host, const WarmingSettings& settings, WarmingStatus& status, Fetcher fetch_items)
       : host_(host), settings_(settings), status_(status), fetch_items_(std::move(fetch_items)) {}
 
@@ -28,6 +29,10 @@ class BulkCopier {
   void cancel_pass();
   // The next tick starts the first pass.
   void restart_copy();
+  // Call for each listed key that the source then misses.
+  void record_miss() { ++missed_count_; }
+  // For a copy that an earlier program has completed.
+  void skip_copy() { state_ = WarmingState::kCopied; }
   // kCopying, kCopied or kFull.
   WarmingState get_state() const { return state_; }
 
@@ -51,8 +56,9 @@ class BulkCopier {
   WarmingStatus& status_;
   const Fetcher fetch_items_;
   WarmingState state_ = WarmingState::kCopying;
-  std::shared_ptr<Pass> pass_;  // Callbacks hold it weakly.
-  uint32_t finished_pass_count_ = 0;
+  std::shared_ptr<Pass> pass_;     // Callbacks hold it weakly.
+  uint32_t empty_pass_count_ = 0;  // Of consecutive passes that have neither copied nor missed an item.
+  uint64_t missed_count_ = 0;      // In the current pass.
   uint64_t copied_before_pass_ = 0;
   uint32_t retry_tick_count_ = 0;
   int64_t credit_bytes_ = 0;

@@ -25,7 +25,8 @@ SourceReply make_error_reply(std::string_view line) {
   const auto is_prefix = [&](std::string_view prefix) { return line.starts_with(prefix); };
   if (std::ranges::none_of(std::array{"ERROR", "CLIENT_ERROR ", "SERVER_ERROR ", "BUSY "}, is_prefix))
     return {.text = "the source has sent a malformed reply"};
-  return {.text = fmt::format("the source replied {:?}", line.substr(0, kMaxQuotedBytes))};
+  return {.type = is_prefix("CLIENT_ERROR ") ? Type::kRefusal : Type::kError,
+          .text = fmt::format("the source replied {:?}", line.substr(0, kMaxQuotedBytes))};
 }
 
 std::optional<std::string> decode_uri_component(std::string_view text) {
@@ -55,6 +56,8 @@ SourceReply parse_listed_key(std::string_view line) {
 
 }  // namespace
 
+bool needs_base64(std::string_view key) { return format_meta_key(key) != key; }
+
 bool is_addressable_at_source(std::string_view key) {
   const std::string meta_key = format_meta_key(key);
   return std::min(meta_key.find(' '), meta_key.size()) <= kMaxKeyBytes;
@@ -68,6 +71,18 @@ std::string format_source_delete(std::string_view key) {
   return fmt::format("md {}\r\n", format_meta_key(key));
 }
 
+std::string format_source_token_release(std::string_view key) {
+  return fmt::format("md {} I\r\n", format_meta_key(key));
+}
+
+std::string format_marker_fetch(std::string_view tenant) {
+  return fmt::format("mg {}{} v f t\r\n", kMarkerPrefix, tenant);
+}
+
+std::string format_marker_store(std::string_view command, std::string_view tenant, std::string_view value) {
+  return fmt::format("{} {}{} 0 0 {}\r\n{}\r\n", command, kMarkerPrefix, tenant, value.size(), value);
+}
+
 void SourceReplyParser::append_bytes(std::string_view bytes) {
   input_.erase(0, std::exchange(offset_, 0));
   input_.append(bytes);
@@ -78,7 +93,9 @@ std::optional<SourceReply> SourceReplyParser::take_reply() {
     const std::string_view input = std::string_view(input_).substr(offset_, kMaxReplyLineBytes);
     const size_t line_feed = input.find('\n');
     if (line_feed == std::string_view::npos)
-      return input.size() == kMaxReplyLineBytes ? std::optional(make_error_reply(input)) : std::nullopt;
+      return input.size() == kMaxReplyLineBytes
+                 ? std::optional(SourceReply{.text = make_error_reply(input).text})
+                 : std::nullopt;
     offset_ += line_feed + 1;
     std::string_view line = input.substr(0, line_feed);
     if (line.ends_with('\r')) line.remove_suffix(1);
@@ -103,7 +120,8 @@ SourceReply SourceReplyParser::parse_line(std::string_view line) {
   const std::string_view code = take_token(fields);
   if (code == "EN") return {.type = Type::kMiss};
   if (code == "END") return {.type = Type::kEnd};
-  if (code == "HD" || code == "NF" || code == "OK") return {.type = Type::kConfirmation};
+  if (code == "HD" || code == "NF" || code == "OK" || code == "STORED") return {.type = Type::kConfirmation};
+  if (code == "NOT_STORED") return {.type = Type::kNotStored};
   if (code != "STAT") return make_error_reply(line);
   SourceReply reply{.type = Type::kStatistic, .text = std::string(take_token(fields))};
   if (!parse_number(take_token(fields), reply.number)) reply.number = 0;
@@ -118,6 +136,7 @@ SourceReply SourceReplyParser::parse_value_header(std::string_view line) {
   SourceReply reply{.type = Type::kValue};
   std::optional<int64_t> ttl;
   bool has_client_flags = false;
+  bool has_won_token = false;
   bool is_usable = value_bytes <= max_value_bytes_;
   for (std::string_view field = take_token(fields); !field.empty(); field = take_token(fields)) {
     const std::string_view number = field.substr(1);
@@ -127,10 +146,12 @@ SourceReply SourceReplyParser::parse_value_header(std::string_view line) {
     if (field.front() == 'c') is_valid = parse_number(number, reply.number);
     if (!is_valid) return make_error_reply(line);
     // A copy would lack the mark, and so pass for a fresh value.
-    if (field == "X" || field == "Z" || field == "W") is_usable = false;
+    if (field == "X" || field == "Z") is_usable = false;
+    if (field == "W") has_won_token = true;
   }
   if (!ttl || !has_client_flags) return make_error_reply(line);
-  if (!is_usable || *ttl == 0 || *ttl < -1 || *ttl > INT32_MAX) return {.type = Type::kMiss};
+  if (has_won_token) return {.type = Type::kWonToken};
+  if (!is_usable || *ttl == 0 || *ttl < -1 || *ttl > INT32_MAX) return {.type = Type::kSkipped};
   if (*ttl > 0) reply.ttl_seconds = *ttl;
   return reply;
 }

@@ -13,24 +13,41 @@ inline constexpr std::string_view kSourceStatisticsRequest = "stats\r\n";
 // With `hash` in place of `all`, some memcached versions hold an item lock while they wait for the reader.
 inline constexpr std::string_view kSourceDumpRequest = "lru_crawler metadump all\r\n";
 
+// True for a key of the binary protocol that has a space or a control character.
+bool needs_base64(std::string_view key);
 // False for a key of the binary protocol that is too long for base64 in a meta command.
 bool is_addressable_at_source(std::string_view key);
 // These require an addressable key. The fetch is no access to the source's eviction order.
 std::string format_source_fetch(std::string_view key);
 std::string format_source_delete(std::string_view key);
+// Lets the next client win the recache token of a stale item.
+std::string format_source_token_release(std::string_view key);
+
+// The marker is an item at the source that tells a server without a record that `tenant` has begun to warm
+// from it. Its value is the WarmingRecord's id, or kEndedMarkerValue.
+inline constexpr std::string_view kMarkerPrefix = "memtide:warm_from:";
+inline constexpr std::string_view kEndedMarkerValue = "ended";
+std::string format_marker_fetch(std::string_view tenant);
+// `command` is `add` or `set`.
+std::string format_marker_store(std::string_view command, std::string_view tenant, std::string_view value);
 
 struct SourceReply {
   enum class Type : uint8_t {
-    kValue,         // `text`, `client_flags`, `ttl_seconds`, and the CAS token in `number`.
-    kMiss,          // Also for an item that is too large, stale, or reserved for a refill.
-    kConfirmation,  // Of a delete or a flush.
-    kStatistic,     // `text` is its name. `number` is 0 unless its value is a number.
-    kListedKey,     // `text` is the key, and `number` the size of its item.
-    kEnd,           // Of statistics or a dump.
-    kError,         // `text` describes it. The stream is unusable from here on.
+    kValue,  // `text`, `client_flags`, `ttl_seconds`, and the CAS token in `number`.
+    kMiss,
+    kSkipped,       // An item that is too large, stale, about to expire, or reserved for a refill.
+    kWonToken,      // A skipped item, whose recache token the fetch has won.
+    kConfirmation,  // Of a delete, a flush or a store.
+    kNotStored,
+    kRefusal,    // A CLIENT_ERROR, which `text` describes. The stream is still usable.
+    kStatistic,  // `text` is its name. `number` is 0 unless its value is a number.
+    kListedKey,  // `text` is the key, and `number` the size of its item.
+    kEnd,        // Of statistics or a dump.
+    kError,      // `text` describes it. The stream is unusable from here on.
   };
 
   bool operator==(const SourceReply&) const = default;
+  bool is_error() const { return type == Type::kError || type == Type::kRefusal; }
 
   Type type = Type::kError;
   std::string text;
@@ -45,6 +62,7 @@ class SourceReplyParser {
   // A value of more than `max_value_bytes` is skipped.
   explicit SourceReplyParser(uint64_t max_value_bytes) : max_value_bytes_(max_value_bytes) {}
 
+  void set_max_value_bytes(uint64_t max_value_bytes) { max_value_bytes_ = max_value_bytes; }
   void append_bytes(std::string_view bytes);
   // Returns nothing if the next reply is incomplete.
   std::optional<SourceReply> take_reply();

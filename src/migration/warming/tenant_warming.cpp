@@ -12,9 +12,10 @@ namespace {
 
 namespace asio = boost::asio;
 
-WarmingSettings make_settings(const TenantConfig& config) {
+WarmingSettings make_settings(const TenantConfig& config, const WarmingFile& file) {
   return {.tenant = config.name,
           .source = to_string(config.warm_from.value()),
+          .id = file.get_id(config),
           .timeout = config.warm_timeout,
           .bytes_per_second = config.warm_bandwidth,
           .max_value_bytes = config.max_value_bytes};
@@ -84,11 +85,14 @@ TenantWarming::~TenantWarming() {
 
 std::shared_ptr<WarmingPort> TenantWarming::get_port() const { return mailbox_; }
 
-void TenantWarming::start_warming(bool is_resumed) {
+void TenantWarming::start_warming(const std::optional<SavedWarmer>& saved) {
   run_and_wait(service_.get_context(), [&] {
-    Warmer::Start start = is_resumed ? Warmer::Start::kResumed : Warmer::Start::kNew;
-    if (service_.get_file().has_ended(config_)) start = Warmer::Start::kEnded;
-    warmer_.emplace(static_cast<WarmingHost&>(*this), make_settings(config_), start);
+    const WarmingFile& file = service_.get_file();
+    Warmer::Start start = saved ? Warmer::Start::kResumed : Warmer::Start::kNew;
+    if (file.has_ended(config_))
+      start = file.is_end_saved(config_) ? Warmer::Start::kEnded : Warmer::Start::kEnding;
+    warmer_.emplace(static_cast<WarmingHost&>(*this), make_settings(config_, file), start,
+                    saved.value_or(SavedWarmer()));
     for (std::shared_ptr<WarmingTicket>& ticket : std::exchange(early_tickets_, {}))
       warmer_->submit_ticket(std::move(ticket));
     schedule_tick();
@@ -98,7 +102,7 @@ void TenantWarming::start_warming(bool is_resumed) {
 void TenantWarming::update_config(const TenantConfig& config) {
   run_and_wait(service_.get_context(), [&] {
     config_ = config;
-    warmer_.value().update_settings(make_settings(config));
+    warmer_.value().update_settings(make_settings(config, service_.get_file()));
   });
 }
 
@@ -106,8 +110,12 @@ WarmingStatus TenantWarming::get_status() {
   return run_and_wait(service_.get_context(), [this] { return warmer_.value().get_status(); });
 }
 
+std::optional<SavedWarmer> TenantWarming::save_state() {
+  return run_and_wait(service_.get_context(), [this] { return warmer_.value().save_state(); });
+}
+
 void TenantWarming::schedule_tick() {
-  if (mailbox_->get_need() == WarmingPort::Need::kNone) return;
+  if (!warmer_.value().needs_ticks()) return;
   tick_timer_.expires_after(kWarmingTickInterval);
   tick_timer_.async_wait([mailbox = mailbox_](const boost::system::error_code&) {
     mailbox->post_task([](TenantWarming& owner) {

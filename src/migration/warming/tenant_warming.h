@@ -24,11 +24,13 @@ class TenantWarming final : private WarmingHost {
 
   // It may outlive this object.
   std::shared_ptr<WarmingPort> get_port() const;
-  // Call once all workers use the port. For `is_resumed`, see Warmer::Start::kResumed.
-  void start_warming(bool is_resumed);
+  // Call once all workers use the port. `saved` is the previous program's save_state.
+  void start_warming(const std::optional<SavedWarmer>& saved);
   // For the same source.
   void update_config(const TenantConfig& config);
   WarmingStatus get_status();
+  // See Warmer::save_state.
+  std::optional<SavedWarmer> save_state();
 
  private:
   class Mailbox;

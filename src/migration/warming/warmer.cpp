@@ -17,26 +17,36 @@ constexpr uint32_t count_ticks(Duration duration) { return duration / kWarmingTi
 
 constexpr uint32_t kReconnectTickCount = count_ticks(milliseconds(50));
 constexpr uint32_t kStatisticsTickCount = count_ticks(milliseconds(200));
-constexpr uint32_t kSaveRetryTickCount = count_ticks(milliseconds(1000));
+constexpr uint32_t kEndRetryTickCount = count_ticks(milliseconds(1000));
 
 }  // namespace
 
-Warmer::Warmer(WarmingHost& host, WarmingSettings settings, Start start)
+Warmer::Warmer(WarmingHost& host, WarmingSettings settings, Start start, const SavedWarmer& saved)
     : host_(host),
       settings_(std::move(settings)),
       copier_(host, settings_, status_,
               [this](std::shared_ptr<WarmingTicket> ticket) {
                 advance_job(std::make_shared<Job>(Job{.ticket = std::move(ticket), .is_bulk = true}));
               }),
-      phase_(start == Start::kNew ? Phase::kBeforeCutover : Phase::kServing) {
-  set_phase(start == Start::kEnded ? Phase::kEnded : phase_);
-  if (start == Start::kResumed) open_link();
-  if (start != Start::kNew) return;
-  is_updating_cache_ = true;
-  host_.clear_cache([this] {
-    is_updating_cache_ = false;
-    open_link();
-  });
+      write_counts_(saved.copy_write_counts) {
+  switch (start) {
+    case Start::kNew:
+      set_phase(Phase::kBeforeCutover);
+      clear_cache([this] { open_link(); });
+      break;
+    case Start::kResumed:
+      set_phase(saved.copy_write_counts ? Phase::kBeforeCutover : Phase::kServing);
+      if (saved.is_copied) copier_.skip_copy();
+      open_link();
+      break;
+    case Start::kEnding:
+      set_phase(Phase::kEnding);
+      save_end();
+      break;
+    case Start::kEnded:
+      set_phase(Phase::kEnded);
+      break;
+  }
 }
 
 Warmer::~Warmer() {
@@ -44,6 +54,21 @@ Warmer::~Warmer() {
   set_phase(Phase::kEnded);
   std::ranges::move(answered_jobs_, std::back_inserter(queued_jobs_));
   advance_queued_jobs();
+}
+
+void Warmer::update_settings(WarmingSettings settings) {
+  if (settings.max_value_bytes > settings_.max_value_bytes) copier_.restart_copy();
+  settings_ = std::move(settings);
+  parser_.set_max_value_bytes(settings_.max_value_bytes);
+}
+
+std::optional<SavedWarmer> Warmer::save_state() const {
+  SavedWarmer saved{.is_copied = copier_.get_state() == WarmingState::kCopied};
+  if (is_clearing_cache_) return std::nullopt;
+  if (phase_ != Phase::kBeforeCutover && !has_unchecked_copies_) return saved;
+  if (!write_counts_ || is_copy_postponed_) return std::nullopt;
+  saved.copy_write_counts = write_counts_;
+  return saved;
 }
 
 WarmingStatus Warmer::get_status() const {
@@ -78,7 +103,8 @@ void Warmer::on_tick() {
   if (phase_ == Phase::kEnding && retry_tick_count_ > 0) {
     if (--retry_tick_count_ == 0) save_end();
   }
-  if (phase_ >= Phase::kEnding || is_updating_cache_) return;
+  if (phase_ == Phase::kEnded) return mark_end();
+  if (phase_ == Phase::kEnding || is_updating_cache_) return;
   const uint32_t timeout_tick_count = count_ticks(settings_.timeout);
   if (!sent_requests_.empty() && ++silent_tick_count_ > timeout_tick_count)
     fail_link("the source has answered nothing for warm_timeout");
@@ -87,7 +113,7 @@ void Warmer::on_tick() {
   if (retry_tick_count_ > 0) --retry_tick_count_;
   if (retry_tick_count_ == 0) link_ == nullptr ? open_link() : request_statistics();
   const bool may_copy = phase_ == Phase::kServing || (phase_ == Phase::kBeforeCutover && !is_copy_postponed_);
-  if (may_copy && write_counts_ && !is_unreachable_) copier_.on_tick();
+  if (may_copy && write_counts_ && is_marked_ && !is_unreachable_) copier_.on_tick();
 }
 
 void Warmer::open_link() {
@@ -101,10 +127,15 @@ void Warmer::open_link() {
 
 void Warmer::request_statistics() {
   const bool has_client = phase_ == Phase::kBeforeCutover && !queued_jobs_.empty();
-  sent_requests_.push_back(
-      {has_client ? SentRequest::Type::kCutoverStatistics : SentRequest::Type::kStatistics});
-  link_->write_bytes(kSourceStatisticsRequest);
+  send_request(SentRequest::Type::kMarkerFetch, format_marker_fetch(settings_.tenant));
+  send_request(has_client ? SentRequest::Type::kCutoverStatistics : SentRequest::Type::kStatistics,
+               kSourceStatisticsRequest);
   retry_tick_count_ = kStatisticsTickCount;
+}
+
+void Warmer::send_request(SentRequest::Type type, std::string_view bytes) {
+  sent_requests_.push_back({type});
+  link_->write_bytes(bytes);
 }
 
 void Warmer::advance_job(const std::shared_ptr<Job>& job) {
@@ -112,7 +143,7 @@ void Warmer::advance_job(const std::shared_ptr<Job>& job) {
   if (phase_ == Phase::kBeforeCutover && !job->is_bulk) return queued_jobs_.push_back(job);
   if (phase_ == Phase::kEnded || (!job->has_writes && (job->has_copied || !has_link || is_unreachable_)))
     return complete_job(*job);
-  if (!has_link) return queued_jobs_.push_back(job);
+  if (!has_link || !is_marked_ || has_unchecked_copies_) return queued_jobs_.push_back(job);
   send_requests(job);
 }
 
@@ -174,18 +205,20 @@ void Warmer::process_bytes(std::string_view bytes) {
   Replies replies;
   while (std::optional<SourceReply> reply = parser_.take_reply()) {
     const Result<> recorded = record_reply(std::move(*reply), replies);
-    if (recorded) continue;
+    if (recorded && !replies.has_foreign_marker) continue;
     // The values of this read are dropped, so its jobs repeat their requests.
     std::ranges::move(replies.jobs, std::back_inserter(queued_jobs_));
-    const auto handle_error = [this, error = recorded.error()] {
-      is_updating_cache_ = false;
+    const auto handle_error = [this, recorded] {
+      if (recorded)
+        return end_warming(
+            "the source's marker shows an earlier attempt of this tenant, so it may be outdated");
+      const std::string& error = recorded.error();
       if (!sent_requests_.empty() && sent_requests_.front().type == SentRequest::Type::kInvalidation)
         return end_warming("an invalidation has failed: " + error);
       fail_link(error);
     };
     // Later statistics would not show those writes again.
-    is_updating_cache_ = replies.has_outdated_copies;
-    return replies.has_outdated_copies ? host_.clear_cache(handle_error) : handle_error();
+    return replies.has_outdated_copies ? clear_cache(handle_error) : handle_error();
   }
   answered_jobs_ = std::move(replies.jobs);
   apply_replies(std::move(replies));
@@ -195,7 +228,10 @@ Result<> Warmer::record_reply(SourceReply reply, Replies& replies) {
   using Type = SentRequest::Type;
   if (reply.type == ReplyType::kError) return tl::unexpected(std::move(reply.text));
   if (sent_requests_.empty()) return make_error("the source has sent a reply without a request");
-  const SentRequest& request = sent_requests_.front();
+  const SentRequest request = sent_requests_.front();
+  // Before release 1.6.10, memcached refuses a key in base64.
+  if (reply.type == ReplyType::kRefusal && (request.type != Type::kFetch || !needs_base64(*request.key)))
+    return tl::unexpected(std::move(reply.text));
   if (request.type >= Type::kStatistics && reply.type == ReplyType::kStatistic) {
     record_statistic(reply);
     return {};
@@ -207,21 +243,67 @@ Result<> Warmer::record_reply(SourceReply reply, Replies& replies) {
     ++status_.invalidations;
     unconfirmed_tick_count_ = 0;
     has_failed_writes_ = false;
-  } else if (request.type == Type::kFetch && reply.type == ReplyType::kMiss) {
-    if (!request.job->is_bulk) ++status_.read_through_misses;
-  } else if (request.type == Type::kFetch && reply.type == ReplyType::kValue) {
-    ++(request.job->is_bulk ? status_.copied_items : status_.read_through_hits);
-    replies.items.push_back({.key = *request.key,
-                             .value = std::move(reply.text),
-                             .cas = reply.number,
-                             .client_flags = reply.client_flags,
-                             .expiry = reply.ttl_seconds ? request.send_time + *reply.ttl_seconds : 0});
-  } else {
+  } else if (request.type == Type::kMarkerStore && reply.type == ReplyType::kNotStored && !is_marked_) {
+    return make_error("the source has a marker, but does not return it");
+  } else if (request.type == Type::kMarkerStore &&
+             (reply.type == ReplyType::kConfirmation || reply.type == ReplyType::kNotStored)) {
+    is_marked_ = true;
+    ++write_counts_.value().store_count;  // Statistics have preceded it.
+    if (reply.type == ReplyType::kConfirmation) ++status_.source_items;
+  } else if (!(request.type == Type::kTokenRelease && reply.type == ReplyType::kConfirmation) &&
+             !(request.type == Type::kMarkerFetch && record_marker(reply, replies)) &&
+             !(request.type == Type::kFetch && record_fetch(request, std::move(reply), replies))) {
     return make_error("the source's reply does not match its request");
   }
   if (request.job != nullptr && --request.job->unanswered_count == 0) replies.jobs.push_back(request.job);
   sent_requests_.pop_front();
   return {};
+}
+
+bool Warmer::record_fetch(const SentRequest& request, SourceReply reply, Replies& replies) {
+  const bool is_bulk = request.job->is_bulk;
+  switch (reply.type) {
+    case ReplyType::kValue:
+      ++(is_bulk ? status_.copied_items : status_.read_through_hits);
+      replies.items.push_back({.key = *request.key,
+                               .value = std::move(reply.text),
+                               .cas = reply.number,
+                               .client_flags = reply.client_flags,
+                               .expiry = reply.ttl_seconds ? request.send_time + *reply.ttl_seconds : 0});
+      return true;
+    case ReplyType::kMiss:
+      if (is_bulk) copier_.record_miss();
+      break;
+    case ReplyType::kWonToken:
+      // Otherwise no client would refresh the item after the way back.
+      send_request(SentRequest::Type::kTokenRelease, format_source_token_release(*request.key));
+      break;
+    case ReplyType::kRefusal:
+      status_.last_error = "a binary key is not copied: " + reply.text;
+      break;
+    case ReplyType::kSkipped:
+      break;
+    default:
+      return false;
+  }
+  if (!is_bulk) ++status_.read_through_misses;
+  return true;
+}
+
+// A flush, an eviction or a restart removes the marker.
+bool Warmer::record_marker(const SourceReply& reply, Replies& replies) {
+  const std::string own_value = std::to_string(settings_.id);
+  if (reply.type == ReplyType::kMiss) {
+    send_request(SentRequest::Type::kMarkerStore, format_marker_store("add", settings_.tenant, own_value));
+  } else if (reply.type != ReplyType::kValue) {
+    return false;
+  } else if (reply.text == own_value) {
+    is_marked_ = true;
+  } else {
+    replies.has_foreign_marker = true;
+    replies.has_outdated_copies |= phase_ == Phase::kBeforeCutover || has_unchecked_copies_;
+  }
+  return true;
 }
 
 void Warmer::record_statistic(const SourceReply& reply) {
@@ -237,12 +319,13 @@ void Warmer::compare_write_counts(Replies& replies) {
     log_event(LogLevel::kInfo, "warming_source_reachable", "tenant={:?}", settings_.tenant);
     set_phase(phase_);
   }
-  const WriteCounts counts = std::exchange(partial_write_counts_, {});
-  const WriteCounts previous = std::exchange(write_counts_, counts).value_or(counts);
-  if (counts == previous || counts == WriteCounts()) return;  // A restart resets them.
-  if (phase_ == Phase::kBeforeCutover) {
+  const SourceWriteCounts counts = std::exchange(partial_write_counts_, {});
+  const SourceWriteCounts previous = std::exchange(write_counts_, counts).value_or(counts);
+  const bool has_only_copies = std::exchange(has_unchecked_copies_, false) || phase_ == Phase::kBeforeCutover;
+  if (counts == previous || counts == SourceWriteCounts()) return;  // A restart resets them.
+  if (has_only_copies) {
     replies.has_outdated_copies = true;
-    if (!std::exchange(is_copy_postponed_, true))
+    if (phase_ == Phase::kBeforeCutover && !std::exchange(is_copy_postponed_, true))
       log_event(LogLevel::kInfo, "warming_postponed", "tenant={:?} cause={:?}", settings_.tenant,
                 "clients write to the source, so the copy starts with the first request here");
     copier_.restart_copy();
@@ -265,12 +348,20 @@ void Warmer::apply_replies(Replies replies) {
       std::exchange(job->has_copied, true) ? complete_job(*job) : advance_job(job);
     advance_queued_jobs();
   };
+  if (replies.has_outdated_copies) return clear_cache(resume);
   is_updating_cache_ = true;
-  if (replies.has_outdated_copies) return host_.clear_cache(resume);
   const bool drops_items =
       is_copy_postponed_ && phase_ == Phase::kBeforeCutover && !replies.completes_cutover;
   if (!replies.items.empty() && !drops_items) return host_.add_items(std::move(replies.items), resume);
   resume();
+}
+
+void Warmer::clear_cache(std::function<void()> on_cleared) {
+  is_updating_cache_ = is_clearing_cache_ = true;
+  host_.clear_cache([this, on_cleared = std::move(on_cleared)] {
+    is_updating_cache_ = is_clearing_cache_ = false;
+    on_cleared();
+  });
 }
 
 void Warmer::close_link() {
@@ -280,6 +371,10 @@ void Warmer::close_link() {
   for (const SentRequest& request : std::exchange(sent_requests_, {})) {
     if (request.job != nullptr && std::exchange(request.job->unanswered_count, 0) > 0)
       queued_jobs_.push_back(request.job);
+    // Whether the source has counted that store is unknown, and it must not pass for a client's.
+    if (request.type == SentRequest::Type::kMarkerStore && phase_ == Phase::kServing &&
+        !has_unchecked_copies_)
+      write_counts_.reset();
   }
 }
 
@@ -292,7 +387,8 @@ void Warmer::fail_link(const std::string& error) {
   const bool has_client = std::ranges::count(queued_jobs_, false, &Job::is_bulk) > 0;
   close_link();
   retry_tick_count_ = kReconnectTickCount;
-  // A source that cannot tell counts as unchanged since its last statistics.
+  // A source that cannot tell counts as unchanged until its next statistics.
+  has_unchecked_copies_ |= has_client && phase_ == Phase::kBeforeCutover;
   set_phase(has_client ? Phase::kServing : phase_);
   advance_queued_jobs();
 }
@@ -302,6 +398,7 @@ void Warmer::end_warming(const std::string& cause) {
   log_event(LogLevel::kWarning, "warming_ended", "tenant={:?} source={:?} cause={:?} action={:?}",
             settings_.tenant, settings_.source, cause, "flush the source before any client returns to it");
   close_link();
+  has_unchecked_copies_ = false;
   set_phase(Phase::kEnding);
   advance_queued_jobs();
   retry_tick_count_ = 0;
@@ -316,7 +413,20 @@ void Warmer::save_end() {
     }
     log_event(LogLevel::kError, "warming_end_not_saved", "tenant={:?} error={:?} effect={:?}",
               settings_.tenant, saved.error(), "writes wait until it is saved");
-    retry_tick_count_ = kSaveRetryTickCount;
+    retry_tick_count_ = kEndRetryTickCount;
+  });
+}
+
+void Warmer::mark_end() {
+  if (retry_tick_count_ > 0) --retry_tick_count_;
+  if (is_end_marked_ || retry_tick_count_ > 0) return;
+  retry_tick_count_ = std::max(kEndRetryTickCount, count_ticks(settings_.timeout));
+  link_ = host_.open_link();
+  link_->write_bytes(format_marker_store("set", settings_.tenant, kEndedMarkerValue));
+  link_->read_bytes([this](const Result<std::string_view>& bytes) {
+    is_end_marked_ = bytes && bytes->starts_with("STORED");
+    retry_tick_count_ = kEndRetryTickCount;
+    link_.reset();
   });
 }
 

@@ -8,6 +8,9 @@
 // effect only once the values before it are in the cache. A copy in flight therefore lands before a later
 // write executes, which then replaces it; or it is dropped with its connection.
 //
+// A server that has lost the record of that end must not begin again. So no key is requested before the
+// source has a marker with the record's id, and any other marker ends warming.
+//
 // It has no I/O, clock or thread of its own. Not thread-safe.
 #pragma once
 
@@ -17,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "migration/handover/saved_warming.h"
 #include "migration/warming/bulk_copier.h"
 
 namespace memtide {
@@ -25,12 +29,13 @@ class Warmer {
  public:
   enum class Start : uint8_t {
     kNew,      // It empties the cache, whose items may be older or newer than the source's.
-    kResumed,  // After an upgrade: an earlier Warmer of this source has passed the cutover with this cache.
+    kResumed,  // After an upgrade: an earlier Warmer of this source has filled this cache.
+    kEnding,   // The end is not durable yet.
     kEnded,
   };
 
-  // No callback of `host` may run after the destructor.
-  Warmer(WarmingHost& host, WarmingSettings settings, Start start);
+  // No callback of `host` may run after the destructor. `saved` is for Start::kResumed.
+  Warmer(WarmingHost& host, WarmingSettings settings, Start start, const SavedWarmer& saved);
   // Completes all tickets. Requires that the end is durable or that the tenant executes no further request,
   // and that no call of the host can still change the cache.
   ~Warmer();
@@ -38,11 +43,14 @@ class Warmer {
   Warmer& operator=(const Warmer&) = delete;
 
   void submit_ticket(std::shared_ptr<WarmingTicket> ticket);
-  // Call every kWarmingTickInterval.
+  // Call every kWarmingTickInterval, while it needs_ticks.
   void on_tick();
+  bool needs_ticks() const { return phase_ != Phase::kEnded || !is_end_marked_; }
   // For the same tenant and source.
-  void update_settings(WarmingSettings settings) { settings_ = std::move(settings); }
+  void update_settings(WarmingSettings settings);
   WarmingStatus get_status() const;
+  // Requires that the cache does not change any more. Nothing if its items must be discarded.
+  std::optional<SavedWarmer> save_state() const;
 
  private:
   // Until the first client's request, the source may be in use, so the copies are checked first.
@@ -58,20 +66,20 @@ class Warmer {
   };
 
   struct SentRequest {
-    enum class Type : uint8_t { kFetch, kInvalidation, kStatistics, kCutoverStatistics };
+    enum class Type : uint8_t {
+      kFetch,
+      kInvalidation,
+      kTokenRelease,
+      kMarkerFetch,
+      kMarkerStore,
+      kStatistics,
+      kCutoverStatistics
+    };
 
     Type type = Type::kStatistics;
     std::shared_ptr<Job> job;
     const std::string* key = nullptr;  // Of a fetch, in the job's ticket.
     UnixSeconds send_time = 0;
-  };
-
-  // Sums of the source's statistics. Only `removal_count` includes requests of this class.
-  struct WriteCounts {
-    bool operator==(const WriteCounts&) const = default;
-
-    uint64_t store_count = 0;
-    uint64_t removal_count = 0;
   };
 
   // What the replies of one read have brought.
@@ -80,10 +88,13 @@ class Warmer {
     std::vector<std::shared_ptr<Job>> jobs;  // Those without an unanswered request.
     bool has_outdated_copies = false;
     bool completes_cutover = false;
+    bool has_foreign_marker = false;
   };
 
   void open_link();
+  // Also checks the marker.
   void request_statistics();
+  void send_request(SentRequest::Type type, std::string_view bytes);
   // Sends the job's next requests, or queues it, or completes it.
   void advance_job(const std::shared_ptr<Job>& job);
   void advance_queued_jobs();
@@ -94,21 +105,27 @@ class Warmer {
   void process_bytes(std::string_view bytes);
   // For the oldest request. Fails if `reply` does not answer it.
   Result<> record_reply(SourceReply reply, Replies& replies);
+  // These two return false if `reply` does not answer the request.
+  bool record_fetch(const SentRequest& request, SourceReply reply, Replies& replies);
+  bool record_marker(const SourceReply& reply, Replies& replies);
   void record_statistic(const SourceReply& reply);
   void compare_write_counts(Replies& replies);
   void apply_replies(Replies replies);
+  void clear_cache(std::function<void()> on_cleared);
 
   void close_link();
   void fail_link(const std::string& error);
   void end_warming(const std::string& cause);
   void save_end();
+  // Tries to change the marker to kEndedMarkerValue, for a server with an outdated record or none.
+  void mark_end();
   void set_phase(Phase phase);
 
   WarmingHost& host_;
   WarmingSettings settings_;
   WarmingStatus status_;
   BulkCopier copier_;
-  Phase phase_;
+  Phase phase_ = Phase::kBeforeCutover;
 
   std::unique_ptr<SourceLink> link_;
   SourceReplyParser parser_{0};
@@ -120,8 +137,13 @@ class Warmer {
   bool is_unreachable_ = false;     // From a failure until the next statistics.
   bool has_failed_writes_ = false;  // A link has failed since the last confirmed invalidation.
 
-  std::optional<WriteCounts> write_counts_;  // Of the latest complete statistics.
-  WriteCounts partial_write_counts_;
+  bool is_marked_ = false;  // The source has had the marker of this record.
+  bool is_end_marked_ = false;
+
+  std::optional<SourceWriteCounts> write_counts_;  // Of the latest complete statistics.
+  SourceWriteCounts partial_write_counts_;
+  bool has_unchecked_copies_ = false;  // The source has not answered since the cutover.
+  bool is_clearing_cache_ = false;
   bool is_copy_postponed_ = false;
 
   uint32_t silent_tick_count_ = 0;       // Since the last bytes, while requests are unanswered.

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "admin/state_file.h"
+#include "base/random.h"
 #include "base/system/file.h"
 
 namespace memtide {
@@ -16,7 +17,7 @@ namespace {
 
 using nlohmann::json;
 using Key = std::pair<std::string, std::string>;  // The tenant and the source.
-using EndFlags = std::map<Key, bool>;
+using RecordMap = std::map<Key, WarmingRecord>;
 
 constexpr int kVersion = 1;
 constexpr uint64_t kMaxFileBytes = 16 * kMiB;
@@ -32,70 +33,138 @@ std::set<Key> list_keys(const Config& config) {
   return keys;
 }
 
+// Not 0, and exact for a tool that reads JSON numbers as doubles.
+uint64_t generate_id() { return (generate_secret() >> 12) + 1; }
+
+bool contains_end(const RecordMap& records, const TenantConfig& tenant) {
+  const auto entry = records.find(make_key(tenant));
+  return entry != records.end() && entry->second.has_ended;
+}
+
+// An end shortens the text, so a full disk can still take it. A torn write leaves malformed JSON, which is
+// refused.
+Result<> save_text(const std::filesystem::path& path, std::string text) {
+  Result<> replaced = replace_file(path, text);
+  std::error_code error;
+  const uintmax_t file_bytes = replaced ? 0 : std::filesystem::file_size(path, error);
+  if (replaced || error || file_bytes < text.size()) return replaced;
+  text.resize(file_bytes, ' ');
+  return overwrite_file(path, text);
+}
+
 }  // namespace
 
 struct WarmingFile::Records {
   // Runs on the writer's thread.
   Result<> save_records() {
     std::unique_lock lock(mutex);
-    const EndFlags current = end_flags;
+    const RecordMap written = current;
     lock.unlock();
     json sources = json::array();
-    for (const auto& [key, has_ended] : current)
-      sources.push_back({{"tenant", key.first}, {"source", key.second}, {"ended", has_ended}});
-    Result<> saved = file.save_document({{"sources", sources}});
+    for (const auto& [key, record] : written) {
+      sources.push_back({{"tenant", record.tenant}, {"source", record.source}, {"ended", record.has_ended}});
+      if (record.id != 0) sources.back()["id"] = record.id;
+    }
+    Result<> outcome = save_text(file.path, file.format_document({{"sources", sources}}));
     lock.lock();
-    if (saved) saved_end_flags = current;
-    return saved;
+    if (outcome) saved = written;
+    return outcome;
   }
 
   StateFile file;
   std::mutex mutex;
-  EndFlags end_flags;
-  EndFlags saved_end_flags;
+  RecordMap current;
+  RecordMap saved;
 };
 
 // Unlike StateFile::load_document, this leaves a rejected file in place, so that the next start fails too.
-WarmingFile::WarmingFile(std::filesystem::path path, std::string node)
+WarmingFile::WarmingFile(std::filesystem::path path, std::string node,
+                         const std::optional<std::vector<WarmingRecord>>& saved_records)
     : records_(std::make_shared<Records>()) {
   const StateFile& file = records_->file = {std::move(path), std::move(node), kVersion};
+  const auto add_record = [&](const WarmingRecord& record) {
+    records_->current[{record.tenant, record.source}] = record;
+  };
+  if (saved_records) {
+    std::ranges::for_each(*saved_records, add_record);
+    records_->saved = records_->current;
+    return;
+  }
   std::error_code ignored;
   if (std::filesystem::status(file.path, ignored).type() == std::filesystem::file_type::not_found) return;
+  // None counts as saved, since the previous process may have been stopped before its fsync.
   load_outcome_ = read_file(file.path, kMaxFileBytes).and_then([&](const std::string& text) {
     return file.parse_document(text, [&](const json& document) {
       for (const json& source : document.at("sources"))
-        records_->end_flags[{source.at("tenant"), source.at("source")}] = source.at("ended");
+        add_record(
+            {source.at("tenant"), source.at("source"), source.value("id", uint64_t{0}), source.at("ended")});
     });
   });
-  // The previous process may have been stopped before its end was durable.
-  for (const auto& [key, has_ended] : records_->end_flags) records_->saved_end_flags[key] = false;
-}
-
-Result<> WarmingFile::check_readable(const Config& config) const {
-  if (load_outcome_ || list_keys(config).empty()) return {};
-  return make_error(
-      "warm_from needs {}, which records the sources that are outdated, but {}; repair the file, or remove "
-      "warm_from",
-      records_->file.path.string(), load_outcome_.error());
 }
 
 Result<> WarmingFile::record_sources(const Config& config) {
-  if (!load_outcome_) return check_readable(config);
   const std::set<Key> keys = list_keys(config);
+  if (!load_outcome_) {
+    if (keys.empty()) return {};
+    return make_error(
+        "warm_from needs {}, which records the sources that are outdated, but {}; repair the file, or remove "
+        "warm_from",
+        records_->file.path.string(), load_outcome_.error());
+  }
   std::unique_lock lock(records_->mutex);
-  const EndFlags previous = records_->end_flags;
-  for (auto& [key, has_ended] : records_->end_flags) has_ended |= !keys.contains(key);
-  for (const Key& key : keys) records_->end_flags.emplace(key, false);
-  if (keys.empty() && !writer_ && records_->end_flags == previous) return {};
-  const bool is_saved = records_->end_flags == records_->saved_end_flags;
+  const RecordMap previous = records_->current;
+  for (auto& [key, record] : records_->current) record.has_ended |= !keys.contains(key);
+  for (const Key& key : keys)
+    records_->current.try_emplace(key, WarmingRecord{key.first, key.second, generate_id()});
+  if (keys.empty() && !writer_ && records_->current == previous) return {};
+  const bool is_saved = records_->current == records_->saved;
   lock.unlock();
   const Result<> saved = start_writer().and_then([&] { return is_saved ? Result<>() : save_and_wait(); });
   if (saved) return {};
   lock.lock();
   // These have not begun. An end stays, since it is always safe.
-  std::erase_if(records_->end_flags, [&](const auto& entry) { return !previous.contains(entry.first); });
+  std::erase_if(records_->current, [&](const auto& entry) { return !previous.contains(entry.first); });
   return make_error("cannot record warm_from in {} (see state_directory): {}", records_->file.path.string(),
                     saved.error());
+}
+
+Result<> WarmingFile::resume_sources(const Config& config) {
+  const std::set<Key> keys = list_keys(config);
+  if (keys.empty()) return {};
+  load_outcome_ = {};
+  {
+    const std::scoped_lock lock(records_->mutex);
+    for (const Key& key : keys)
+      records_->current.try_emplace(key, WarmingRecord{key.first, key.second, generate_id(), true});
+  }
+  // This restores a file that has been removed or damaged.
+  return start_writer().map([&] { start_save([](const Result<>&) {}); });
+}
+
+Result<> WarmingFile::save_ends() {
+  std::unique_lock lock(records_->mutex);
+  const bool has_unsaved_end =
+      writer_ && std::ranges::any_of(records_->current, [&](const auto& entry) {
+        const auto saved = records_->saved.find(entry.first);
+        return entry.second.has_ended && (saved == records_->saved.end() || !saved->second.has_ended);
+      });
+  lock.unlock();
+  if (!has_unsaved_end) return {};
+  return save_and_wait().map_error([&](const std::string& error) {
+    return fmt::format("cannot record the end of warm_from in {}: {}", records_->file.path.string(), error);
+  });
+}
+
+// No write has bypassed a source whose end is not durable, so the next program may go on using it.
+std::optional<std::vector<WarmingRecord>> WarmingFile::get_saved_records() const {
+  if (!load_outcome_) return std::nullopt;
+  const std::scoped_lock lock(records_->mutex);
+  std::vector<WarmingRecord> records;
+  for (const auto& [key, record] : records_->current) {
+    const auto saved = records_->saved.find(key);
+    records.push_back(saved != records_->saved.end() ? saved->second : record);
+  }
+  return records;
 }
 
 Result<> WarmingFile::start_writer() {
@@ -118,15 +187,24 @@ Result<> WarmingFile::save_and_wait() {
 void WarmingFile::record_end(const TenantConfig& tenant, std::function<void(Result<>)> on_saved) {
   {
     const std::scoped_lock lock(records_->mutex);
-    records_->end_flags[make_key(tenant)] = true;
+    records_->current.at(make_key(tenant)).has_ended = true;
   }
   start_save(std::move(on_saved));
 }
 
 bool WarmingFile::has_ended(const TenantConfig& tenant) const {
   const std::scoped_lock lock(records_->mutex);
-  const auto entry = records_->end_flags.find(make_key(tenant));
-  return entry != records_->end_flags.end() && entry->second;
+  return contains_end(records_->current, tenant);
+}
+
+bool WarmingFile::is_end_saved(const TenantConfig& tenant) const {
+  const std::scoped_lock lock(records_->mutex);
+  return contains_end(records_->saved, tenant);
+}
+
+uint64_t WarmingFile::get_id(const TenantConfig& tenant) const {
+  const std::scoped_lock lock(records_->mutex);
+  return records_->current.at(make_key(tenant)).id;
 }
 
 void WarmingFile::start_save(std::function<void(Result<>)> on_saved) {

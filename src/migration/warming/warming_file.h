@@ -10,27 +10,38 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/background_writer.h"
 #include "config/config.h"
+#include "migration/handover/saved_warming.h"
 
 namespace memtide {
 
 class WarmingFile {
  public:
-  // Reads the file.
-  WarmingFile(std::filesystem::path path, std::string node);
-
-  // Fails if that has failed, and `config` has `warm_from`. So does record_sources.
-  Result<> check_readable(const Config& config) const;
+  // Reads the file, unless there are `saved_records` from get_saved_records.
+  WarmingFile(std::filesystem::path path, std::string node,
+              const std::optional<std::vector<WarmingRecord>>& saved_records = {});
 
   // Records the sources of `config`, and the end of all others. Returns once that is durable, or after 5 s.
+  // Fails if the file is unreadable, and `config` has `warm_from`.
   Result<> record_sources(const Config& config);
-  // Requires that record_sources has succeeded with `tenant`. `on_saved` runs on another thread, and possibly
-  // after the destructor.
-  void record_end(const TenantConfig& tenant, std::function<void(Result<>)> on_saved);
+  // For the `config` of the previous program. A source without a record has ended. The file is written in the
+  // background.
+  Result<> resume_sources(const Config& config);
+  // Returns once all ends are durable, or after 5 s.
+  Result<> save_ends();
+  // The durable ones. Nothing if the file is unreadable.
+  std::optional<std::vector<WarmingRecord>> get_saved_records() const;
+
   // Requires `tenant.warm_from`. The end may not be durable yet.
   bool has_ended(const TenantConfig& tenant) const;
+  // The rest require that record_sources or resume_sources has succeeded with `tenant`.
+  bool is_end_saved(const TenantConfig& tenant) const;
+  uint64_t get_id(const TenantConfig& tenant) const;
+  // `on_saved` runs on another thread, and possibly after the destructor.
+  void record_end(const TenantConfig& tenant, std::function<void(Result<>)> on_saved);
 
  private:
   struct Records;

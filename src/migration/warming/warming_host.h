@@ -61,6 +61,7 @@ inline constexpr Duration kWarmingTickInterval = std::chrono::milliseconds(10);
 struct WarmingSettings {
   std::string tenant;
   std::string source;
+  uint64_t id = 0;  // Of the WarmingRecord.
   Duration timeout{};
   uint64_t bytes_per_second = 0;  // Of the copy.
   uint64_t max_value_bytes = 0;

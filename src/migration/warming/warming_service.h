@@ -12,12 +12,15 @@ namespace memtide {
 
 class WarmingService {
  public:
-  // Reads the file.
-  WarmingService(const Config& config, const std::filesystem::path& config_path)
-      : file_(get_state_path(config, config_path, "warming"), config.node.name) {}
+  // Reads the file, unless the previous program has passed its `records`.
+  WarmingService(const Config& config, const std::filesystem::path& config_path,
+                 const std::optional<std::vector<WarmingRecord>>& records = {})
+      : file_(get_state_path(config, config_path, "warming"), config.node.name, records) {}
 
   // Must succeed before `config` takes effect. It can wait for the disk. Calls must not overlap.
   Result<> prepare_config(const Config& config);
+  // Replaces that after an upgrade. It does not wait for the disk, and fails only if a thread cannot start.
+  Result<> resume_config(const Config& config);
 
   WarmingFile& get_file() { return file_; }
   const WarmingFile& get_file() const { return file_; }
@@ -25,6 +28,8 @@ class WarmingService {
   boost::asio::io_context& get_context() { return loop_.value().get_context(); }
 
  private:
+  Result<> start_thread(const Config& config);
+
   WarmingFile file_;
   std::optional<EventLoop> loop_;
 };

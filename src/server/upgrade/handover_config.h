@@ -1,6 +1,7 @@
 // The configuration with which an upgraded server continues.
 #pragma once
 
+#include "config/host_defaults.h"
 #include "config/resource_limits.h"
 #include "migration/handover/envelope.h"
 #include "server/placement/placement_records.h"
@@ -14,11 +15,12 @@ struct RestoredConfig {
 };
 
 // Parses the texts that the previous program had in force, whatever the files hold now, and fits the result
-// to the memory limits. Only a reload applies changed files.
+// to the memory limits. Only a reload applies changed files. Sets this process's HostDefaults.
 inline Result<RestoredConfig> restore_config(const Envelope& envelope,
                                              const std::filesystem::path& config_path) {
-  return load_config(config_path, {envelope.config_files}).and_then([&](Config file) {
-    file.node.worker_threads = envelope.worker_count;
+  if (!envelope.host_name.empty()) get_host_defaults().host_name = envelope.host_name;
+  get_host_defaults().worker_count = envelope.worker_count;
+  return load_config(config_path, {envelope.config_files}).and_then([&](const Config& file) {
     const uint64_t reserved_bytes = uint64_t{envelope.max_page_count} * file.node.page_bytes;
     return parse_placements(envelope.placements, file.node.name)
         .and_then([&](const PlacementRecords& records) {

@@ -2,8 +2,10 @@
 
 #include <thread>
 
+#include "base/background_writer.h"
 #include "base/log.h"
 #include "base/system/signals.h"
+#include "config/host_defaults.h"
 #include "migration/handover/handover_file.h"
 #include "migration/handover/program.h"
 #include "migration/handover/validator_process.h"
@@ -15,8 +17,15 @@ constexpr Duration kValidatorStartTimeout = std::chrono::seconds(20);
 // The validation is part of the pause, which must end long before the leases do.
 constexpr int kValidationTimeoutsPerLeaseTerm = 4;
 constexpr Duration kMinValidationTimeout = std::chrono::seconds(1);
+constexpr Duration kFileWriteTimeout = std::chrono::seconds(5);
 constexpr int kMaxSuspensionAttempts = 20;
 constexpr Duration kSuspensionRetryDelay = std::chrono::milliseconds(400);
+
+// execve waits for a thread that is in a write to a disk, and no client is served meanwhile.
+Result<std::shared_ptr<void>> pause_file_writes() {
+  if (std::shared_ptr<void> pause = BackgroundWriter::pause_writers(kFileWriteTimeout)) return pause;
+  return make_error("a write to state_directory has not finished after {} s", to_seconds(kFileWriteTimeout));
+}
 
 class Upgrader {
  public:
@@ -25,6 +34,8 @@ class Upgrader {
 
   // Never succeeds.
   Result<> run_upgrade() {
+    // The first wait for the disk delays neither peers nor the admin interface.
+    if (const auto pause = pause_file_writes(); !pause) return tl::unexpected(pause.error());
     return start_validator()
         .and_then([&] { return suspend_server(); })
         .and_then([&] { return write_state(); })
@@ -60,11 +71,16 @@ class Upgrader {
       source_.control.run_task(
           [](const ControlLoop::Context& context) { context.tracker.announce_upgrade(); });
       admin_pause_ = source_.admin.pause_requests();
+      Result<std::shared_ptr<void>> file_pause = pause_file_writes();
+      if (!file_pause) return tl::unexpected(file_pause.error());
+      file_pause_ = std::move(*file_pause);
+      envelope_.usage_history = source_.usage.encode_history();
       Result<> suspended = source_.control.suspend_server().map(
           [&](std::unique_ptr<Suspension> suspension) { suspension_ = std::move(suspension); });
       if (suspended || is_stop_signal_pending()) return suspended;
       if (attempt == kMaxSuspensionAttempts)
         return make_error("after {} attempts to pause, {}; try again later", attempt, suspended.error());
+      file_pause_.reset();
       admin_pause_.reset();
       std::this_thread::sleep_for(kSuspensionRetryDelay);
     }
@@ -76,6 +92,7 @@ class Upgrader {
     envelope_.pause_time = suspension_->get_start_time();
     envelope_.unix_clock_offset = get_unix_clock_offset();
     envelope_.config_files = source_.config.files.texts;
+    envelope_.host_name = get_host_defaults().host_name;
     envelope_.worker_count = source_.config.node.worker_threads;
     envelope_.admin_listeners = save_listeners(source_.admin.get_sockets());
     forwarder_pauses_ = source_.forwarding.pause_forwarders();
@@ -103,6 +120,7 @@ class Upgrader {
   std::unique_ptr<ValidatorProcess> validator_;
   // Last, so that the server resumes before the rest is destroyed.
   std::shared_ptr<void> admin_pause_;
+  std::shared_ptr<void> file_pause_;
   std::unique_ptr<Suspension> suspension_;
   std::vector<std::unique_ptr<ThreadPause>> forwarder_pauses_;
 };

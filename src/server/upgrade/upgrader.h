@@ -13,6 +13,7 @@
 #include <string>
 
 #include "admin/admin_server.h"
+#include "admin/usage/usage_recorder.h"
 #include "server/control_loop.h"
 #include "server/placement/forwarding_service.h"
 
@@ -24,6 +25,7 @@ struct UpgradeSource {
   ControlLoop& control;
   AdminServer& admin;
   ForwardingService& forwarding;
+  const UsageRecorder& usage;
 };
 
 // Returns only if the upgrade is refused, with the cause. `envelope` has the caller's own fields: the
