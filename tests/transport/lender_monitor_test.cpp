@@ -67,6 +67,35 @@ TEST(LenderMonitorTest, StalledHandshakeDoesNotDelayFurtherProbes) {
   }));
 }
 
+TEST(LenderMonitorTest, LenderGetsOneHandshakeAtATimeAfterAPartition) {
+  TestPeer borrower({.incarnation = 1});
+  borrower.get_transport().get_page_io_settings().long_outage_time = 2 * kMaxOutageWait;
+  asio::io_context context;
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  acceptor.non_blocking(true);
+  // The kernel drops each SYN while this connection fills the accept queue.
+  acceptor.listen(0);
+  TcpSocket queued_socket(context);
+  queued_socket.connect(acceptor.local_endpoint());
+  const auto lender = std::make_shared<Lender>(2, format_endpoint(acceptor.local_endpoint()));
+  lender->set_lease_deadline(TimePoint::max());
+  EXPECT_EQ(borrower.read_item({lender, 0, 1}, 0, 5), std::nullopt);
+  ASSERT_TRUE(wait_until([&] { return lender->has_long_outage(); }));
+
+  acceptor.listen();
+  std::vector<TcpSocket> sockets;
+  const auto count_handshakes = [&] {
+    ErrorCode error;
+    while (!error) sockets.push_back(acceptor.accept(error));
+    sockets.pop_back();
+    return std::ranges::count_if(
+        sockets, [&](TcpSocket& socket) { return socket.available(error) > 0 && is_connected(socket); });
+  };
+  ASSERT_TRUE(wait_until([&] { return count_handshakes() > 0; }));
+  std::this_thread::sleep_for(kMaxOutageWait);
+  EXPECT_LE(count_handshakes(), 2) << "the read's connection, and one probe";
+}
+
 TEST(LenderMonitorTest, BorrowerWithoutDescriptorsReportsNoBlockedLender) {
   if (!std::string_view(MEMTIDE_SANITIZERS).empty()) GTEST_SKIP() << "a sanitizer needs descriptors";
   TestPeer borrower({.incarnation = 1});

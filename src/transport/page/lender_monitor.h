@@ -51,7 +51,7 @@ class LenderMonitor {
 
   // Ends early if the lender is removed.
   asio::awaitable<void> probe_until_reachable(std::shared_ptr<Lender> lender);
-  // Starts a probe, but only a few while one is connected. Returns the longest time until the next call.
+  // Starts a probe, unless the connected one suffices. Returns the longest time until the next call.
   Duration start_probe(const std::shared_ptr<Lender>& lender, const std::shared_ptr<Probes>& probes);
   asio::awaitable<void> run_probe(std::shared_ptr<Lender> lender, std::shared_ptr<Probes> probes,
                                   std::shared_ptr<TcpSocket> socket);

@@ -48,6 +48,11 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
 
   bool is_open() const { return state_ == State::kOpen; }
   bool is_closed() const { return state_ == State::kClosed; }
+  // Whether it has connected and lost no segment, so that another connection would not open sooner.
+  bool is_awaiting_handshake() const {
+    return state_ == State::kConnecting && next_socket_ && is_connected(*next_socket_) &&
+           !is_retransmitting(*next_socket_);
+  }
   Lender& get_lender() const { return *lender_; }
   LinkController& get_controller() const { return *controller_; }
   // In request order.

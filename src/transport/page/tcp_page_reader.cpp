@@ -124,7 +124,7 @@ class TcpPageReader::Link final : public PageConnection {
     const Duration timeout = reader_.settings_.get_read_timeout();
     if (age_ >= kMaxTimeoutsPerRead * timeout) {
       close("read timeout");
-    } else if (has_seen_suspicion_ && !get_lender().is_suspect()) {
+    } else if (has_seen_suspicion_ && !get_lender().is_suspect() && !is_awaiting_handshake()) {
       close({});
     } else if (silence_ >= interval) {
       if (silence_ >= timeout && !has_timed_out_) handle_timeout(now);

@@ -5,6 +5,7 @@ memtide_add_library(peer
     datagram_codec.cpp
     exit_detector.cpp
     handshake.cpp
+    handshake_queue.cpp
     networking.cpp
     peer_connection.cpp
     peer_listener.cpp

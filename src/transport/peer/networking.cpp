@@ -21,6 +21,13 @@ void set_tcp_option(Socket& socket, int name, int value) {
   setsockopt(socket.native_handle(), IPPROTO_TCP, name, &value, sizeof(value));
 }
 
+tcp_info get_tcp_info(TcpSocket& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 std::optional<size_t> to_transferred_bytes(ssize_t result) {
   if (result > 0) return static_cast<size_t>(result);
   if (result < 0 && errno == EAGAIN) return 0;
@@ -82,12 +89,9 @@ bool is_connected(const TcpSocket& socket) {
   return !error;
 }
 
-bool has_received_fin(TcpSocket& socket) {
-  tcp_info info{};
-  socklen_t length = sizeof(info);
-  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &length);
-  return info.tcpi_state == TCP_CLOSE_WAIT;
-}
+bool has_received_fin(TcpSocket& socket) { return get_tcp_info(socket).tcpi_state == TCP_CLOSE_WAIT; }
+
+bool is_retransmitting(TcpSocket& socket) { return get_tcp_info(socket).tcpi_retransmits > 0; }
 
 bool has_reset_error(TcpSocket& socket) {
   int error = 0;

@@ -56,6 +56,8 @@ void abort_socket(TcpSocket& socket);
 bool is_connected(const TcpSocket& socket);
 // True if the peer has ended the connection with a FIN, and not with a reset.
 bool has_received_fin(TcpSocket& socket);
+// True if a segment has timed out, and is still unacknowledged.
+bool is_retransmitting(TcpSocket& socket);
 // True if the connection has ended with a reset, and not with a FIN or a timeout. Clears the socket's error.
 bool has_reset_error(TcpSocket& socket);
 

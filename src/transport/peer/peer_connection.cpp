@@ -111,11 +111,9 @@ std::nullopt_t log_failure(const std::string& address, const HandshakeExchange& 
 
 }  // namespace
 
-asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::shared_ptr<TcpSocket> socket,
-                                                                        std::string address, Channel channel,
-                                                                        Incarnation incarnation,
-                                                                        Duration redundancy_duration,
-                                                                        ConnectFailure* failure) const {
+asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(
+    std::shared_ptr<TcpSocket> socket, std::string address, Channel channel, Incarnation incarnation,
+    Duration redundancy_duration, ConnectFailure* failure, std::function<bool()> can_start_handshake) const {
   const auto resolved = co_await resolver_.resolve_address(address);
   if (!resolved) co_return log_refusal(address, resolved.error());
 
@@ -140,12 +138,20 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
       co_return log_unreachable(address, error);
     }
 
+    if (index == 0 && can_start_handshake && !can_start_handshake()) {
+      abort_socket(*socket);
+      co_return std::nullopt;
+    }
+
+    const TimePoint start_time = Clock::now();
     const auto tls = std::make_shared<TlsStream>(keys[index], index + 1 < keys.size());
     HandshakeExchange exchange(*socket, *tls);
     co_await exchange.establish_tls();
     co_await exchange.send_frame(std::string(get_frame_bytes(hello)));
     const std::optional<Welcome> welcome = co_await exchange.receive_frame<Welcome>();
     if (welcome) {
+      const Duration duration = Clock::now() - start_time;
+      handshake_duration_ = std::min(duration, latest_handshake_duration_.exchange(duration));
       if (failure != nullptr && welcome->incarnation != incarnation)
         *failure = ConnectFailure::kOtherIncarnation;
       if (const Result<> compatible = check_compatible(hello, *welcome); !compatible)
@@ -157,11 +163,13 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(std::sha
   }
 }
 
-asio::awaitable<std::optional<PeerSession>> PeerConnector::accept_peer(
-    std::shared_ptr<TcpSocket> socket) const {
+asio::awaitable<std::optional<PeerSession>> PeerConnector::accept_peer(std::shared_ptr<TcpSocket> socket,
+                                                                       HandshakeQueue& queue) const {
   const HandshakeDeadline deadline(socket);
   const std::string address = format_remote_endpoint(*socket);
   configure_peer_socket(*socket);
+  const bool has_turn = co_await queue.wait_for_turn(*socket, Clock::now() + kConnectTimeout);
+  if (!has_turn) co_return log_unreachable(address, asio::error::operation_aborted);
 
   const auto tls = std::make_shared<TlsStream>(keys_);
   HandshakeExchange exchange(*socket, *tls);

@@ -1,11 +1,14 @@
 // Opens and accepts authenticated peer connections, and receives on them.
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "transport/peer/address_resolver.h"
 #include "transport/peer/handshake.h"
+#include "transport/peer/handshake_queue.h"
 #include "transport/peer/networking.h"
 #include "transport/peer/tls_stream.h"
 
@@ -35,20 +38,25 @@ class PeerConnector {
 
   // Connects `socket`, on whose loop this runs. `incarnation` 0 accepts any server. Logs a failure.
   // See connect_redundantly for `redundancy_duration`. Sets `failure` if the cause is not kOther.
-  asio::awaitable<std::optional<PeerSession>> connect_peer(std::shared_ptr<TcpSocket> socket,
-                                                           std::string address, Channel channel,
-                                                           Incarnation incarnation,
-                                                           Duration redundancy_duration = {},
-                                                           ConnectFailure* failure = nullptr) const;
+  // It gives up without a key exchange if `can_start_handshake` returns false once TCP has connected.
+  asio::awaitable<std::optional<PeerSession>> connect_peer(
+      std::shared_ptr<TcpSocket> socket, std::string address, Channel channel, Incarnation incarnation,
+      Duration redundancy_duration = {}, ConnectFailure* failure = nullptr,
+      std::function<bool()> can_start_handshake = {}) const;
   // Performs the server's half of the handshake. Logs a refusal.
-  asio::awaitable<std::optional<PeerSession>> accept_peer(std::shared_ptr<TcpSocket> socket) const;
+  asio::awaitable<std::optional<PeerSession>> accept_peer(std::shared_ptr<TcpSocket> socket,
+                                                          HandshakeQueue& queue) const;
 
   const ClusterKeys& get_keys() const { return keys_; }
+  // The shorter one of the latest two successes of connect_peer, so that one lost segment does not count.
+  Duration get_handshake_duration() const { return handshake_duration_; }
 
  private:
   const PeerIdentity identity_;
   const ClusterKeys& keys_;
   AddressResolver& resolver_;
+  mutable std::atomic<Duration> latest_handshake_duration_{};
+  mutable std::atomic<Duration> handshake_duration_{};
 };
 
 // Like receive_available, but returns what TlsStream::decrypt does. Logs a record that fails verification.

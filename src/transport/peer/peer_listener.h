@@ -26,6 +26,7 @@ class PeerListener {
   const PeerConnector& connector_;
   const Handler on_authenticated_;
   std::map<uint64_t, std::shared_ptr<TcpSocket>> unauthenticated_;  // By connection number.
+  HandshakeQueue handshake_queue_;
 };
 
 }  // namespace memtide
