@@ -279,6 +279,12 @@ TEST_F(ReplicationTest, AnUploadIsReplicatedFromItsBuffer) {
   EXPECT_EQ(network_.get_transferred_bytes() - transferred_bytes, 2 * added_bytes);
 }
 
+TEST_F(ReplicationTest, TheMaintenanceOfANeighborDoesNotStopReplication) {
+  *harness_.get_cache_options().server_busy_count += 1;
+  run_seconds(2);
+  EXPECT_GT(replicate_all(), 0);
+}
+
 TEST_F(ReplicationTest, ABusyLinkGetsNoReplicaTraffic) {
   harness_.get_lender(kFirst).set_link_limited_until(harness_.get_time() + 3s);
   harness_.lease_replica_pages(kSecond, 10);

@@ -3,6 +3,7 @@
 import ctypes
 import ctypes.util
 import random
+import select
 import signal
 import socket
 import ssl
@@ -217,6 +218,38 @@ def test_max_buffered_limits_the_connections(start_tls_server, authority):
         TextConnection(endpoint, tls=context)
     assert clients[0].get_statistic("rejected_connections") == 1
     assert not any(client.is_closed() for client in clients)
+
+
+def queue_client_hellos(server, authority, count, closes):
+    """Returns the sockets, whose first messages have all arrived during a pause of the server."""
+    context = make_client_context(authority)
+    server.pause()
+    clients = [ManualTlsClient(server.get_endpoint("carts"), context) for _ in range(count)]
+    for client in clients:
+        client.socket.sendall(client.make_hello())
+        if closes:
+            client.socket.shutdown(socket.SHUT_WR)
+    server.send_signal(signal.SIGCONT)
+    return [client.socket for client in clients]
+
+
+def receive_first_byte(client_socket):
+    with suppress(ConnectionResetError):
+        return client_socket.recv(1)
+    return b""
+
+
+def test_client_that_has_left_gets_no_handshake(start_tls_server, authority):
+    sockets = queue_client_hellos(start_tls_server(), authority, 20, closes=True)
+    assert [receive_first_byte(client_socket) for client_socket in sockets] == [b""] * 20
+
+
+def test_newest_handshake_of_a_backlog_starts_first(start_tls_server, authority):
+    """A handshake that has started keeps its memory for 2 s, so the server answers only a few of these at a time."""
+    sockets = queue_client_hellos(start_tls_server(max_buffered="4MiB"), authority, 90, closes=False)
+    assert receive_first_byte(sockets[-1])
+    readable_sockets, _, _ = select.select(sockets[:-1], [], [], 0)
+    assert sum(map(len, map(receive_first_byte, readable_sockets))) < 70
 
 
 def test_handshakes_are_charged_to_their_tenant_which_can_be_removed_during_them(start_tls_server, authority):

@@ -21,9 +21,6 @@ constexpr uint32_t kMinLifetimeCensusCount = 4;
 constexpr Duration kYieldDuration = std::chrono::milliseconds(250);
 // A link that lags behind the first copies is near its limit also between the lags, for seconds.
 constexpr Duration kLinkYieldDuration = std::chrono::seconds(4);
-// Half of the load of jobs at which remote survivors are dropped. See SpaceAccountant.
-constexpr double kMaxBusyCountPerWorker = 1.0 / 12;
-constexpr double kMinMaxBusyCount = 1.0 / 4;
 // A tenant asks for no more pages than it fills in about a second, so that few are granted in vain.
 constexpr uint64_t kMaxUnusedBytes = 256 * kMiB;
 
@@ -108,9 +105,7 @@ bool Replicator::has_spare_capacity(TimePoint now, const RemoteStatus& remote, c
   if (load.is_short_of_space || remote.is_link_limited ||
       (remote.is_throttled && has_first_copy_transfers(remote, load)))
     return false;
-  return *options_.server_busy_count <
-             std::max(kMinMaxBusyCount, options_.worker_count * kMaxBusyCountPerWorker) &&
-         options_.replication_budget->has_spare_cpu(now);
+  return options_.replication_budget->has_spare_cpu(now);
 }
 
 bool Replicator::is_census_due(const RemoteStatus& remote) const {

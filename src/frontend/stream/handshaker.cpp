@@ -1,5 +1,9 @@
 #include "frontend/stream/handshaker.h"
 
+#include <openssl/ssl.h>
+#include <poll.h>
+
+#include <array>
 #include <boost/asio/post.hpp>
 #include <utility>
 #include <vector>
@@ -13,6 +17,13 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
 // One runs while the next is passed to the thread.
 constexpr size_t kStepsPerThread = 2;
+
+// Other input costs nothing to refuse, and its cause is worth a log line.
+bool has_abandoned_hello(const ClientSocket& socket) {
+  pollfd request{.fd = socket.get_descriptor(), .events = POLLRDHUP};
+  std::array<char, 1> buffer{};
+  return poll(&request, 1, 0) > 0 && socket.peek_bytes(buffer).starts_with(char{SSL3_RT_HANDSHAKE});
+}
 
 Result<bool> run_step(TlsClientStream& stream, const TlsServerContext& context) {
   try {
@@ -81,7 +92,11 @@ void Handshaker::wait_for_input(Handshake& handshake) {
 
 void Handshaker::queue_step(Handshake& handshake) {
   handshake.state = Handshake::State::kQueued;
-  (handshake.is_started ? started_queue_ : new_queue_).emplace_back(*handshake.position);
+  if (handshake.is_started) {
+    started_queue_.emplace_back(*handshake.position);
+  } else {
+    new_queue_.emplace_front(*handshake.position);
+  }
 }
 
 void Handshaker::start_steps() {
@@ -91,7 +106,12 @@ void Handshaker::start_steps() {
     if (queue.empty()) return;
     const auto handshake = queue.front().lock();
     queue.pop_front();
-    if (handshake) start_step(*handshake);
+    if (!handshake) continue;
+    if (!handshake->is_started && has_abandoned_hello(handshake->stream->get_socket())) {
+      remove_handshake(*handshake);
+    } else {
+      start_step(*handshake);
+    }
   }
 }
 
@@ -206,6 +226,7 @@ void Handshaker::close_expired_handshakes() {
     if (now >= handshake->deadline) expired.push_back(handshake.get());
   }
   for (Handshake* handshake : expired) fail_handshake(*handshake, "the handshake has timed out");
+  std::erase_if(new_queue_, [](const auto& handshake) { return handshake.expired(); });
 }
 
 }  // namespace memtide

@@ -1,7 +1,8 @@
 // Takes one tenant's new connections through their TLS handshakes. It waits for their input on the acceptor
 // thread, and runs each step on the HandshakePool. A tenant has only a few steps there at a time, so tenants
 // take turns. Handshakes that have started come first, and take at most a quarter of `max_buffered`. The
-// others leave their bytes in the kernel.
+// others leave their bytes in the kernel, and the newest starts first: in an overload, the oldest would
+// finish only after its client has given up.
 //
 // Constructed and destroyed on any thread, after `stop`. All methods run on the acceptor thread.
 #pragma once

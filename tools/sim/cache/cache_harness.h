@@ -47,6 +47,7 @@ class CacheHarness {
                         std::shared_ptr<MetadataBudget> metadata_budget = std::make_shared<MetadataBudget>());
 
   Cache& get_cache() { return *cache_; }
+  const CacheOptions& get_cache_options() const { return cache_options_; }
   CurveEstimator& get_estimator() { return *estimator_; }
   const PageArena& get_arena() const { return arena_; }
   FakeNetwork& get_network() { return network_; }
