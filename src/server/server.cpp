@@ -110,7 +110,7 @@ Server::Server(std::filesystem::path config_path, std::unique_ptr<StateStore> st
       store_(std::move(store)),
       control_(std::move(control)),
       placement_(std::move(placement)),
-      moves_(std::make_unique<MoveService>(*control_, *placement_,
+      moves_(std::make_unique<MoveService>(*control_, *placement_, store_->get_usage(),
                                            placement_->get_config()->trading.lease_term)) {
   for (const Move& move : placement_->list_undecided_arrivals()) moves_->resolve_arrival(move);
 }

@@ -5,6 +5,7 @@ import json
 import random
 
 from support.fleet import make_tenant
+from support.moves import add_server, move_tenant
 from support.processes import wait_until
 from support.values import make_incompressible_value
 
@@ -77,3 +78,19 @@ def test_unread_items_in_borrowed_pages_are_needed(fleet):
         return sizing["advice"] == "grow" and sizing["needed_bytes"] >= len(carts) * VALUE_BYTES
 
     wait_until(has_advice_to_grow, "the advice to grow")
+
+
+def test_the_history_follows_a_moved_tenant(fleet):
+    source = add_server(fleet, "a", make_tenant("carts", "16MiB"))
+    destination = add_server(fleet, "b")
+    fleet.start()
+
+    def count_gets():
+        return [tenant["gets"] for tenant in get_report(source)["tenants"]]
+
+    wait_until(lambda: get_report(source)["history_seconds"] > 0, "the first samples")
+    assert source.connect("carts").get_many([f"key:{index}" for index in range(100)]) == {}
+    wait_until(lambda: count_gets() == [100], "the gets in the report")
+    for servers in ((source, destination), (destination, source)):
+        move_tenant("carts", *servers)
+        assert count_gets() == [100]

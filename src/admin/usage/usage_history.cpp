@@ -129,6 +129,17 @@ size_t UsageHistory::count_periods() const {
   return period_count;
 }
 
+UsageHistory UsageHistory::select_tenant(const std::string& tenant) const {
+  UsageHistory selection;
+  selection.series_[tenant].closed = get_periods(tenant, 0);
+  return selection;
+}
+
+void UsageHistory::replace_tenants(UsageHistory other) {
+  other.series_.merge(series_);
+  series_ = std::move(other.series_);
+}
+
 json UsageHistory::encode_periods() const {
   json tenants = json::object();
   for (const auto& [tenant, series] : series_) {

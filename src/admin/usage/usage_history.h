@@ -41,6 +41,11 @@ class UsageHistory {
   std::vector<UsagePeriod> get_periods(const std::string& tenant, UnixSeconds since) const;
   size_t count_periods() const;
 
+  // Returns a history with only the periods of `tenant`.
+  UsageHistory select_tenant(const std::string& tenant) const;
+  // The tenants of `other` get its periods in place of their own.
+  void replace_tenants(UsageHistory other);
+
   nlohmann::json encode_periods() const;
   // Throws nlohmann::json::exception for a malformed document.
   static UsageHistory decode_periods(const nlohmann::json& document);

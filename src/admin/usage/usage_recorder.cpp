@@ -14,6 +14,11 @@ constexpr Duration kMinSaveInterval = 10s;
 constexpr Duration kSaveIntervalPerPeriod = 10ms;  // Limits the writes to about 6 KB a second.
 constexpr Duration kMaxSaveInterval = 1h;
 
+// The file's format, which names the tenant in place of a server.
+StateFile make_tenant_format(const std::string& tenant) {
+  return {.node = tenant, .version = UsageHistory::kVersion};
+}
+
 }  // namespace
 
 UsageRecorder::UsageRecorder(std::filesystem::path path, std::string node, std::string_view encoded_history)
@@ -39,6 +44,20 @@ std::string UsageRecorder::format_usage(const Config& config, UnixSeconds since)
 std::string UsageRecorder::encode_history() const {
   const std::scoped_lock lock(mutex_);
   return file_.format_document(history_.encode_periods());
+}
+
+std::string UsageRecorder::encode_tenant(const std::string& tenant) const {
+  const std::scoped_lock lock(mutex_);
+  return make_tenant_format(tenant).format_document(history_.select_tenant(tenant).encode_periods());
+}
+
+Result<> UsageRecorder::adopt_tenant(const std::string& tenant, std::string_view text) {
+  return make_tenant_format(tenant).parse_document(text, [&](const nlohmann::json& document) {
+    UsageHistory adopted = UsageHistory::decode_periods(document).select_tenant(tenant);
+    const std::scoped_lock lock(mutex_);
+    history_.replace_tenants(std::move(adopted));
+    has_unsaved_gets_ = true;
+  });
 }
 
 void UsageRecorder::save_if_due(TimePoint now) {

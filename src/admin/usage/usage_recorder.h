@@ -17,6 +17,9 @@ class UsageRecorder {
   void record_intervals(const std::vector<TenantInterval>& intervals, UnixSeconds now);
   std::string format_usage(const Config& config, UnixSeconds since) const;
   std::string encode_history() const;
+  // For a move. The second replaces the history of `tenant`, and fails if `text` is malformed.
+  std::string encode_tenant(const std::string& tenant) const;
+  Result<> adopt_tenant(const std::string& tenant, std::string_view text);
 
   // Saves soon after gets, less often as the file grows, and hourly without gets. Logs the first of a run of
   // failures. Calls of these two must not overlap.

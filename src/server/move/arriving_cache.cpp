@@ -34,8 +34,13 @@ Result<> check_description(const TenantDescription& description, const StatusSna
 
 class ArrivingCache final : public ArrivingTenant {
  public:
-  ArrivingCache(ControlLoop& control, MoveEnvironment& environment, std::string name)
-      : control_(control), environment_(environment), name_(std::move(name)) {}
+  ArrivingCache(ControlLoop& control, MoveEnvironment& environment, UsageRecorder& usage, std::string name,
+                std::string usage_history)
+      : control_(control),
+        environment_(environment),
+        usage_(usage),
+        name_(std::move(name)),
+        usage_history_(std::move(usage_history)) {}
 
   ~ArrivingCache() override {
     control_.run_task([&](const Context& context) { context.control_plane.end_arrival(name_); });
@@ -93,13 +98,18 @@ class ArrivingCache final : public ArrivingTenant {
       if (!reserved)
         log_event(LogLevel::kWarning, "reservation_lost", "tenant={:?} error={:?}", name_, reserved.error());
     });
+    if (const Result<> adopted = usage_.adopt_tenant(name_, usage_history_);
+        !adopted && !usage_history_.empty())
+      log_event(LogLevel::kWarning, "usage_history_lost", "tenant={:?} error={:?}", name_, adopted.error());
     completion_.wait();
   }
 
  private:
   ControlLoop& control_;
   MoveEnvironment& environment_;
+  UsageRecorder& usage_;
   const std::string name_;
+  const std::string usage_history_;
   ManagedCache* managed_ = nullptr;  // From the first wait_for_pages on.
   std::vector<PageIndex> pages_;     // By their position in the image.
   uint32_t reserved_pages_ = 0;
@@ -111,7 +121,7 @@ class ArrivingCache final : public ArrivingTenant {
 
 Result<std::unique_ptr<ArrivingTenant>> expect_cache_arrival(ControlLoop& control,
                                                              MoveEnvironment& environment,
-                                                             const std::string& name,
+                                                             UsageRecorder& usage, const std::string& name,
                                                              std::string_view description) {
   TenantDescription decoded;
   return decode_state(description, decoded)
@@ -125,7 +135,7 @@ Result<std::unique_ptr<ArrivingTenant>> expect_cache_arrival(ControlLoop& contro
         });
       })
       .map([&]() -> std::unique_ptr<ArrivingTenant> {
-        return std::make_unique<ArrivingCache>(control, environment, name);
+        return std::make_unique<ArrivingCache>(control, environment, usage, name, decoded.usage_history);
       });
 }
 

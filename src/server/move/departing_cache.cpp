@@ -13,12 +13,13 @@ using Context = ControlLoop::Context;
 class DepartingCache final : public DepartingTenant {
  public:
   // On the control thread.
-  DepartingCache(ControlLoop& control, const Context& context, ManagedCache& managed, Incarnation destination)
+  DepartingCache(ControlLoop& control, const Context& context, ManagedCache& managed, Incarnation destination,
+                 const std::string& usage_history)
       : control_(control), managed_(managed), copier_(*managed.get_cache()) {
     const TenantSnapshot status = get_tenant_status(context.tracker, managed.get_name());
     id_ = status.id;
     description_ = {kStateFormatVersion, TenantManifest::describe_tenant(*managed.get_cache()),
-                    context.tracker.get_members().front().node.zone, status.remote_pages};
+                    context.tracker.get_members().front().node.zone, status.remote_pages, usage_history};
     context.tracker.authorize_lease_transfer(id_, destination, context.now);
   }
 
@@ -88,14 +89,15 @@ class DepartingCache final : public DepartingTenant {
 }  // namespace
 
 Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control, const std::string& name,
-                                                               Incarnation destination) {
+                                                               Incarnation destination,
+                                                               const std::string& usage_history) {
   std::unique_ptr<DepartingTenant> departing;
   const Result<> started = control.run_task([&](const Context& context) -> Result<> {
     const RunningTenant* tenant = context.tenants.find_tenant(name);
     if (tenant == nullptr || tenant->get_managed_cache().is_paused()) return make_error("it is not running");
     return context.tracker.check_lease_transfer(get_tenant_status(context.tracker, name).id).map([&] {
-      departing =
-          std::make_unique<DepartingCache>(control, context, tenant->get_managed_cache(), destination);
+      departing = std::make_unique<DepartingCache>(control, context, tenant->get_managed_cache(), destination,
+                                                   usage_history);
     });
   });
   if (!started) return tl::unexpected(started.error());

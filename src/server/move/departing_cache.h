@@ -6,8 +6,9 @@
 
 namespace memtide {
 
-// The tenant must keep running while the result exists.
+// The tenant must keep running while the result exists. `usage_history` is that of TenantDescription.
 Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control, const std::string& name,
-                                                               Incarnation destination);
+                                                               Incarnation destination,
+                                                               const std::string& usage_history);
 
 }  // namespace memtide

@@ -46,8 +46,9 @@ Result<> check_page_size(const std::vector<MemberSnapshot>& members, const Move&
 
 }  // namespace
 
-MoveService::MoveService(ControlLoop& control, PlacementHost& host, Duration lease_term)
+MoveService::MoveService(ControlLoop& control, PlacementHost& host, UsageRecorder& usage, Duration lease_term)
     : control_(control),
+      usage_(usage),
       timeouts_{.reply = std::max(kMinReplyTimeout, lease_term),
                 .pause = std::max(kMinPauseTimeout, lease_term / kPauseTimeoutsPerLeaseTerm)},
       stop_event_(create_event()),
@@ -120,12 +121,12 @@ std::unique_ptr<MoveChannel> MoveService::make_channel(TcpSocket& socket, const 
 
 Result<std::unique_ptr<DepartingTenant>> MoveService::start_departure(const Move& move,
                                                                       Incarnation destination) {
-  return start_cache_departure(control_, move.tenant, destination);
+  return start_cache_departure(control_, move.tenant, destination, usage_.encode_tenant(move.tenant));
 }
 
 Result<std::unique_ptr<ArrivingTenant>> MoveService::expect_arrival(const Move& move,
                                                                     std::string_view description) {
-  return expect_cache_arrival(control_, *this, move.tenant, description);
+  return expect_cache_arrival(control_, *this, usage_, move.tenant, description);
 }
 
 void MoveService::serve_connection(MoveChannel& channel) {

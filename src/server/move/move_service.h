@@ -8,6 +8,7 @@
 #include <list>
 #include <mutex>
 
+#include "admin/usage/usage_recorder.h"
 #include "base/system/unique_descriptor.h"
 #include "migration/move/move_destination.h"
 #include "migration/move/move_source.h"
@@ -18,7 +19,7 @@ namespace memtide {
 class MoveService final : private MoveEnvironment {
  public:
   // Starts to accept other servers' moves. The references outlive the service.
-  MoveService(ControlLoop& control, PlacementHost& host, Duration lease_term);
+  MoveService(ControlLoop& control, PlacementHost& host, UsageRecorder& usage, Duration lease_term);
   // Calls cancel, and waits for its threads. Requires that no move_tenant is running.
   ~MoveService();
   MoveService(const MoveService&) = delete;
@@ -50,6 +51,7 @@ class MoveService final : private MoveEnvironment {
   void start_thread(std::function<void()> task);
 
   ControlLoop& control_;
+  UsageRecorder& usage_;
   const Timeouts timeouts_;
   const UniqueDescriptor stop_event_;
   MoveSource source_;

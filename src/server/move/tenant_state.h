@@ -12,12 +12,13 @@
 namespace memtide {
 
 struct TenantDescription {
-  void visit_state(auto& visit) { visit(format_version, header, zone, remote_page_count); }
+  void visit_state(auto& visit) { visit(format_version, header, zone, remote_page_count, usage_history); }
 
   uint32_t format_version = 0;  // kStateFormatVersion at the source.
   TenantManifest::Header header;
   std::string zone;
   uint32_t remote_page_count = 0;
+  std::string usage_history;  // From UsageRecorder::encode_tenant. Empty from release 0.4.0.
 };
 
 struct TenantSnapshotState {
