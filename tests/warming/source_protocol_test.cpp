@@ -1,5 +1,6 @@
 #include "migration/warming/source_protocol.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 namespace memtide {
@@ -42,6 +43,18 @@ TEST(SourceProtocolTest, ParsesEachReplyHoweverTheStreamIsDivided) {
                                              {Type::kEnd},
                                              {Type::kListedKey, "a b\xFF", 63}};
   for (const size_t chunk_bytes : {1, 7, 1000}) EXPECT_EQ(parse_replies(stream, chunk_bytes), expected);
+}
+
+TEST(SourceProtocolTest, BuffersOnlyOnePieceOfAValue) {
+  SourceReplyParser parser(kMiB);
+  parser.append_bytes(
+      fmt::format("VA {} f0 t-1\r\n{}", kValuePieceBytes + 1, std::string(kValuePieceBytes, 'a')));
+  EXPECT_EQ(parser.take_reply(), (SourceReply{.type = Type::kValuePiece,
+                                              .text = std::string(kValuePieceBytes, 'a'),
+                                              .following_bytes = 1}));
+  parser.append_bytes("b\r\n");
+  EXPECT_EQ(parser.take_reply(),
+            (SourceReply{.type = Type::kValue, .text = "b", .preceding_bytes = kValuePieceBytes}));
 }
 
 TEST(SourceProtocolTest, RejectsMalformedReplies) {

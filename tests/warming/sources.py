@@ -1,6 +1,7 @@
 """What surrounds a migration: a memcached, and a TCP relay that stands for a proxy or for the network."""
 
 import contextlib
+import math
 import os
 import signal
 import socket
@@ -76,6 +77,7 @@ class Relay:
         self._connections: list[tuple[socket.socket, threading.Thread]] = []
         self._is_passing = threading.Event()
         self._is_passing.set()
+        self._remaining_bytes = math.inf
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def __enter__(self) -> "Relay":
@@ -89,6 +91,12 @@ class Relay:
     def set_passing(self, is_passing: bool) -> None:
         """While it is false, bytes are held back in both directions, and arrive later."""
         (self._is_passing.set if is_passing else self._is_passing.clear)()
+
+    def stop_passing_after(self, byte_count: int) -> None:
+        self._remaining_bytes = byte_count
+
+    def is_passing(self) -> bool:
+        return self._is_passing.is_set()
 
     def close_connections(self) -> None:
         """Returns once the target has executed what it has received, and has closed them too."""
@@ -141,6 +149,10 @@ class Relay:
         with contextlib.suppress(OSError):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 18):
+                self._remaining_bytes -= len(data)
+                if self._remaining_bytes < 0:
+                    self._remaining_bytes = math.inf
+                    self._is_passing.clear()
                 self._is_passing.wait()
                 with contextlib.suppress(OSError):  # The source is read to its end regardless.
                     destination.sendall(data)

@@ -1,6 +1,7 @@
 """`warm_from` and the dumps, with real processes. The ordering rules have unit tests in virtual time."""
 
 import json
+import os
 import subprocess
 import time
 from unittest.mock import ANY
@@ -9,10 +10,10 @@ from urllib.parse import unquote_to_bytes
 import pytest
 
 from support.fleet import TIMEOUT_SECONDS, make_tenant
-from support.processes import run_memtide, wait_until
+from support.processes import is_sanitizer_build, run_memtide, wait_until
 from support.programs import upgrade_server
 from support.text_connection import TextConnection, format_store
-from warming.sources import Memcached
+from warming.sources import Memcached, Relay
 
 MEMCACHED_TOOL = "/usr/share/memcached/scripts/memcached-tool"
 
@@ -60,6 +61,26 @@ def test_migration_keeps_items_flags_and_ttls_and_the_way_back(fleet, memcached)
 
     memcached.kill()
     assert client.get_many([*items, "cart:2"]) == items
+
+
+def test_large_value_needs_no_buffer_of_its_size_and_outlasts_an_upgrade(fleet):
+    value = os.urandom(30 << 20)
+    old_server = fleet.add_server("old", make_tenant("shop", "128MiB", max_value_size="32MiB"))
+    fleet.start()
+    assert old_server.connect("shop").set("large", value)
+    with Relay(old_server.get_endpoint("shop")) as link:
+        link.stop_passing_after(len(value) - (1 << 20))
+        server = fleet.add_server("new", make_tenant("carts", "128MiB", max_value_size="32MiB", warm_timeout="10m"))
+        fleet.start()
+        initial_heap_bytes = server.get_resident_bytes("RssAnon")
+        server.get_tenant_config("carts")["warm_from"] = link.address
+        server.apply_config()
+        wait_until(lambda: not link.is_passing(), "most of the value")
+        if not is_sanitizer_build():
+            assert server.get_resident_bytes("RssAnon") - initial_heap_bytes < len(value) / 2
+        upgrade_server(server)
+        link.set_passing(True)
+        assert server.connect("carts").get("large") == value
 
 
 def test_status_does_not_show_copied_before_the_copy_is_complete(fleet, memcached):
@@ -141,6 +162,7 @@ def test_upgrade_continues_warming_and_a_dump(fleet, memcached):
     source = memcached.connect()
     assert source.set_many({"a": b"old", "b": b"old"}) == []
     server = start_server(fleet, warm_from=memcached.address)
+    wait_for_state(server, "copied")
     # Each byte of the padding takes three in the dump, which so exceeds the sockets' buffers.
     keys = [b"%d" % index + b"/" * 200 for index in range(20_000)]
     dump = TextConnection(server.get_endpoint("carts"))
@@ -154,6 +176,34 @@ def test_upgrade_continues_warming_and_a_dump(fleet, memcached):
     lines += iter(dump.read_line, b"END")
     listed_keys = [unquote_to_bytes(line.split()[0].removeprefix(b"key=")) for line in lines]
     assert sorted(key for key in listed_keys if key != b"b") == sorted([*keys, b"a"])
+
+
+@pytest.mark.xfail(reason="a source's statistics do not count `md` with `I`", raises=AssertionError, strict=True)
+def test_invalidation_at_the_source_before_the_cutover_discards_the_copy(fleet, memcached):
+    memcached.connect().set("a", b"old")
+    server = start_server(fleet, warm_from=memcached.address)
+    try:
+        wait_for_state(server, "copied")
+    except AssertionError as error:
+        pytest.fail(str(error))
+    TextConnection(memcached.endpoint).send_request(b"md a I\r\n")
+    assert TextConnection(server.get_endpoint("carts")).send_request(b"mg a\r\n") != b"HD"
+
+
+@pytest.mark.xfail(reason="the copies are served until the source answers", raises=AssertionError, strict=True)
+def test_write_at_a_source_that_is_cut_off_at_the_cutover_discards_the_copy(fleet, memcached):
+    memcached.connect().set("a", b"old")
+    with Relay(memcached.endpoint) as link:
+        server = start_server(fleet, warm_from=link.address)
+        try:
+            wait_for_state(server, "copied")
+        except AssertionError as error:
+            pytest.fail(str(error))
+        server.get_tenant_config("carts")["warm_timeout"] = "200ms"
+        server.apply_config()
+        link.set_passing(False)
+        memcached.connect().set("a", b"new")
+        assert server.connect("carts").get("a") != b"old"
 
 
 def test_upgrade_before_the_cutover_keeps_no_outdated_copy(fleet, memcached):

@@ -66,6 +66,43 @@ TEST_F(WarmerTest, CopiesLargeValuesAndBinaryKeysAndSkipsWhatItCannotKeep) {
             "EN\r\nEN\r\nEN\r\nVA 1\r\nb\r\nVA 20000\r\n" + large_value + "\r\nHD s2\r\n");
 }
 
+// No two offsets of up to 251 bytes apart have the same byte.
+std::string make_large_value(size_t value_bytes, int first_byte) {
+  std::string value(value_bytes, '\0');
+  for (size_t index = 0; index < value_bytes; ++index)
+    value[index] = static_cast<char>((first_byte + index) % 251);
+  return value;
+}
+
+TEST_F(WarmerTest, ValueOfSeveralPiecesArrivesWhole) {
+  simulation_.settings.max_value_bytes = kMiB;
+  start_serving();
+  for (const size_t value_bytes : {kValuePieceBytes, kValuePieceBytes + 1, 2 * kValuePieceBytes, 300'000UL}) {
+    const std::string value = make_large_value(value_bytes, 0);
+    simulation_.ask_source(fmt::format("ms large{0} {0} F3 E9\r\n{1}\r\n", value_bytes, value));
+    EXPECT_TRUE(simulation_.exchange(fmt::format("mg large{} f c v\r\n", value_bytes)) ==
+                fmt::format("VA {} f3 c9\r\n{}\r\n", value_bytes, value))
+        << value_bytes;
+  }
+}
+
+TEST_F(WarmerTest, PiecesOfAnInterruptedValueJoinNoOther) {
+  constexpr size_t kValueBytes = 3 * kValuePieceBytes;
+  simulation_.settings.max_value_bytes = kMiB;
+  TestClient(simulation_.source).set("large", make_large_value(kValueBytes, 0));
+  start_serving();
+  const std::unique_ptr<SessionClient> client = simulation_.connect_client();
+  client->send_request("mg large s\r\n");
+  simulation_.run_callback();
+  simulation_.execute_at_source();
+  ASSERT_TRUE(simulation_.deliver_replies(0, kValueBytes / 2));
+  simulation_.reset_links();
+  EXPECT_EQ(simulation_.exchange(*client, ""), "EN\r\n");
+  TestClient(simulation_.source).set("large", make_large_value(kValueBytes, 1));
+  simulation_.run_ticks(50);
+  EXPECT_TRUE(get_local_value("large") == make_large_value(kValueBytes, 1));
+}
+
 // The reference is a cache that has had the item all along.
 class WarmingWriteTest : public WarmerTest, public testing::WithParamInterface<std::string> {};
 

@@ -40,6 +40,7 @@ class WarmingSimulation::Port final : public WarmingPort {
   explicit Port(WarmingSimulation& simulation) : simulation_(simulation) {}
 
   Need get_need() const override { return simulation_.need_; }
+  bool has_all_items() const override { return simulation_.is_complete_ || get_need() == Need::kNone; }
   void submit_ticket(std::shared_ptr<WarmingTicket> ticket) override {
     simulation_.callbacks_.emplace_back(
         [&simulation = simulation_, ticket] { simulation.warmer_->submit_ticket(ticket); });
@@ -58,6 +59,7 @@ void WarmingSimulation::stop_warmer() {
   warmer_.reset();
   callbacks_.clear();
   on_saved_ = nullptr;
+  is_complete_ = false;
 }
 
 void WarmingSimulation::start_warmer(Warmer::Start start, const SavedWarmer& saved) {

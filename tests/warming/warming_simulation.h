@@ -79,11 +79,14 @@ class WarmingSimulation final : private WarmingHost {
   std::unique_ptr<SourceLink> open_link() override;
   void add_items(std::vector<CopiedItem> items, std::function<void()> on_added) override;
   void clear_cache(std::function<void()> on_cleared) override;
+  void discard_pieces() override { updater_->discard_pieces(); }
   void select_absent_keys(std::vector<std::string> keys,
                           std::function<void(std::vector<std::string>)> on_selected) override;
   bool is_cache_full() override { return updater_->is_cache_full(0, kTieredCache.page_bytes); }
+  bool has_evicted_items() const override { return updater_->has_evicted_items(); }
   void save_end(std::function<void(Result<>)> on_saved) override { on_saved_ = std::move(on_saved); }
   void publish_need(WarmingPort::Need need) override { need_ = need; }
+  void publish_completeness(bool has_all_items) override { is_complete_ = has_all_items; }
   UnixSeconds get_unix_time() const override { return tenant.get_unix_time(); }
 
   SessionClient first_client_{tenant};
@@ -93,6 +96,7 @@ class WarmingSimulation final : private WarmingHost {
   std::deque<std::function<void()>> callbacks_;  // For the warmer's thread.
   std::function<void(Result<>)> on_saved_;
   WarmingPort::Need need_ = WarmingPort::Need::kAll;
+  bool is_complete_ = false;
   std::shared_ptr<CacheUpdater> updater_;
   std::optional<Warmer> warmer_;
 };

@@ -39,6 +39,8 @@ class WarmingPort {
 
   virtual ~WarmingPort() = default;
   virtual Need get_need() const = 0;
+  // False while a get can find an item at the source that a dump of the cache would omit.
+  virtual bool has_all_items() const = 0;
   virtual void submit_ticket(std::shared_ptr<WarmingTicket> ticket) = 0;
 };
 

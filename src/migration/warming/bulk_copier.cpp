@@ -40,9 +40,14 @@ void BulkCopier::cancel_pass() { pass_.reset(); }
 
 void BulkCopier::restart_copy() {
   cancel_pass();
-  state_ = WarmingState::kCopying;
+  set_state(WarmingState::kCopying);
   empty_pass_count_ = 0;
   copied_before_pass_ = status_.copied_items;
+}
+
+void BulkCopier::set_state(WarmingState state) {
+  state_ = state;
+  publish_completeness();
 }
 
 void BulkCopier::continue_pass() {
@@ -91,7 +96,7 @@ void BulkCopier::fetch_keys(const std::vector<std::string>& keys) {
   if (keys.empty()) return continue_pass();
   // An item that a client has written since the cutover has no other copy.
   if (host_.is_cache_full()) {
-    state_ = WarmingState::kFull;
+    set_state(WarmingState::kFull);
     return cancel_pass();
   }
   auto ticket = std::make_shared<WarmingTicket>();
@@ -110,7 +115,7 @@ void BulkCopier::finish_pass() {
     status_.last_error = fmt::format("the source has missed {} keys that it lists", missed_count_);
   empty_pass_count_ = has_copied || missed_count_ > 0 ? 0 : empty_pass_count_ + 1;
   if (empty_pass_count_ >= (status_.listed_keys >= status_.source_items ? 1 : kMaxEmptyPassCount)) {
-    state_ = WarmingState::kCopied;
+    set_state(WarmingState::kCopied);
   } else if (!has_copied) {
     retry_tick_count_ = kRetryTickCount;
   }

@@ -32,9 +32,12 @@ class BulkCopier {
   // Call for each listed key that the source then misses.
   void record_miss() { ++missed_count_; }
   // For a copy that an earlier program has completed.
-  void skip_copy() { state_ = WarmingState::kCopied; }
+  void skip_copy() { set_state(WarmingState::kCopied); }
   // kCopying, kCopied or kFull.
   WarmingState get_state() const { return state_; }
+  // An evicted copy is still at the source.
+  bool has_copied_all() const { return state_ == WarmingState::kCopied && !host_.has_evicted_items(); }
+  void publish_completeness() { host_.publish_completeness(has_copied_all()); }
 
  private:
   struct Pass {
@@ -48,6 +51,7 @@ class BulkCopier {
   void continue_pass();
   void read_dump();
   void fetch_keys(const std::vector<std::string>& keys);
+  void set_state(WarmingState state);
   void finish_pass();
   void fail_pass(std::string error);
 

@@ -51,26 +51,57 @@ void CacheUpdater::continue_adding() {
   is_blocked ? environment_.cache.add_waiter(resume) : resume();
 }
 
-// An add that needs a remote read has found an item, and is skipped like one that is refused.
 bool CacheUpdater::add_next_items() {
   CacheAccess access = access_cache(add_state_);
   const size_t end_index = std::min(items_.size(), next_index_ + kMaxTaskItemCount);
   for (size_t byte_count = 0; next_index_ < end_index && byte_count < kMaxTaskBytes; ++next_index_) {
-    const CopiedItem& item = items_[next_index_];
-    // With the source's token, a `cas` works across the cutover, and after an eviction.
-    const OperationOptions options{.new_cas = item.cas != 0 ? std::optional(item.cas) : std::nullopt};
-    Operation operation{.opcode = Opcode::kAdd,
-                        .client_flags = item.client_flags,
-                        .key = item.key,
-                        .value = item.value,
-                        .expiry = item.expiry,
-                        .options = &options};
-    access.prepare_operations({&operation, 1});
-    if (access.execute_operation(operation).status == Status::kWouldBlock) return true;
+    if (add_item(access, items_[next_index_])) return true;
     add_state_.finish_operation();
-    byte_count += item.value.size();
+    if (items_[next_index_].following_bytes == 0) pieces_ = {};
+    byte_count += items_[next_index_].value.size();
   }
   return false;
+}
+
+// An add that needs a remote read has found an item, and is skipped like one that is refused.
+bool CacheUpdater::add_item(CacheAccess& access, const CopiedItem& item) {
+  // With the source's token, a `cas` works across the cutover, and after an eviction.
+  OperationOptions options{.new_cas = item.cas != 0 ? std::optional(item.cas) : std::nullopt};
+  Operation operation{.opcode = Opcode::kAdd,
+                      .client_flags = item.client_flags,
+                      .key = item.key,
+                      .expiry = item.expiry,
+                      .options = &options};
+  access.prepare_operations({&operation, 1});
+  if (item.preceding_bytes == 0 && item.following_bytes == 0) {
+    operation.value = item.value;
+  } else {
+    if (append_piece(access, item, operation)) return true;
+    if (pieces_.get_total_bytes() == 0 || pieces_.get_missing_bytes() > 0) return false;
+    options.streamed_value = pieces_.get_value();
+  }
+  return access.execute_operation(operation).status == Status::kWouldBlock;
+}
+
+// A value that lacks a piece is skipped.
+bool CacheUpdater::append_piece(CacheAccess& access, const CopiedItem& item, const Operation& operation) {
+  if (item.preceding_bytes == 0 && item.fetch_number != pieces_fetch_number_) {
+    pieces_ = PartialValue(static_cast<uint32_t>(item.value.size()) + item.following_bytes);
+    pieces_fetch_number_ = item.fetch_number;
+  }
+  std::optional<size_t> appended_bytes;
+  std::string_view bytes = item.value;
+  if (item.fetch_number == pieces_fetch_number_ && pieces_.get_total_bytes() > 0 &&
+      pieces_.get_written_bytes() >= item.preceding_bytes) {
+    bytes.remove_prefix(pieces_.get_written_bytes() - item.preceding_bytes);
+    appended_bytes = bytes.empty() ? 0 : access.append_value(pieces_, operation, bytes);
+  }
+  if (!appended_bytes) pieces_ = {};
+  return appended_bytes && *appended_bytes < bytes.size();
+}
+
+void CacheUpdater::discard_pieces() {
+  environment_.post_task(make_task([this] { pieces_ = {}; }));
 }
 
 void CacheUpdater::clear_cache(std::function<void()> on_cleared) {
@@ -104,13 +135,18 @@ bool CacheUpdater::is_cache_full(uint64_t size_bytes, uint32_t page_bytes) const
       std::max(size_bytes, (uint64_t{usage.local_pages} + usage.remote_pages) * page_bytes);
   return static_cast<double>(usage.live_bytes + usage.index_bytes) >
              kFullShare * static_cast<double>(capacity_bytes) ||
-         environment_.cache.get_counters()[Counter::kEvictedItems] > initial_eviction_count_;
+         has_evicted_items();
+}
+
+bool CacheUpdater::has_evicted_items() const {
+  return environment_.cache.get_counters()[Counter::kEvictedItems] > initial_eviction_count_;
 }
 
 void CacheUpdater::stop() {
   const std::scoped_lock lock(mutex_);
   is_stopped_ = true;
   add_state_.clear();
+  pieces_ = {};
 }
 
 }  // namespace memtide

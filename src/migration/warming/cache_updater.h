@@ -29,10 +29,12 @@ class CacheUpdater : public std::enable_shared_from_this<CacheUpdater> {
   // See WarmingHost.
   void add_items(std::vector<CopiedItem> items, std::function<void()> on_added);
   void clear_cache(std::function<void()> on_cleared);
+  void discard_pieces();
   void select_absent_keys(std::vector<std::string> keys,
                           std::function<void(std::vector<std::string>)> on_selected);
   // `size_bytes` is the tenant's.
   bool is_cache_full(uint64_t size_bytes, uint32_t page_bytes) const;
+  bool has_evicted_items() const;
 
   UnixSeconds get_unix_time() const { return environment_.get_unix_time(); }
 
@@ -46,12 +48,17 @@ class CacheUpdater : public std::enable_shared_from_this<CacheUpdater> {
   void continue_adding();
   // Returns true if the cache has no space for the next item yet.
   bool add_next_items();
+  // These two return true likewise.
+  bool add_item(CacheAccess& access, const CopiedItem& item);
+  bool append_piece(CacheAccess& access, const CopiedItem& item, const Operation& operation);
 
   const Environment environment_;
   const uint64_t initial_eviction_count_ = environment_.cache.get_counters()[Counter::kEvictedItems];
   std::mutex mutex_;
   bool is_stopped_ = false;
   AccessState add_state_;
+  PartialValue pieces_;
+  std::optional<uint64_t> pieces_fetch_number_;
   std::vector<CopiedItem> items_;
   size_t next_index_ = 0;
   std::function<void()> on_added_;

@@ -103,15 +103,29 @@ std::optional<SourceReply> SourceReplyParser::take_reply() {
     value_reply_ = parse_value_header(line);
     if (value_reply_->type == Type::kError) return std::exchange(value_reply_, std::nullopt);
   }
-  const size_t byte_count = std::min<uint64_t>(missing_value_bytes_, input_.size() - offset_);
-  if (value_reply_->type == Type::kValue) value_reply_->text.append(input_, offset_, byte_count);
+  size_t byte_count = std::min<uint64_t>(missing_value_bytes_, input_.size() - offset_);
+  if (value_reply_->type == Type::kValue) {
+    byte_count = std::min(byte_count, kValuePieceBytes - value_reply_->text.size());
+    value_reply_->text.append(input_, offset_, byte_count);
+  }
   offset_ += byte_count;
   missing_value_bytes_ -= byte_count;
+  if (missing_value_bytes_ > 0 && value_reply_->text.size() == kValuePieceBytes) return take_piece();
   if (missing_value_bytes_ > 0 || input_.size() - offset_ < kLineEnd.size()) return std::nullopt;
   if (input_.compare(offset_, kLineEnd.size(), kLineEnd) != 0)
     value_reply_ = {.text = "a value from the source lacks its line end"};
   offset_ += kLineEnd.size();
   return std::exchange(value_reply_, std::nullopt);
+}
+
+SourceReply SourceReplyParser::take_piece() {
+  std::string text = std::exchange(value_reply_.value().text, {});
+  SourceReply piece = *value_reply_;
+  piece.type = Type::kValuePiece;
+  piece.text = std::move(text);
+  piece.following_bytes = missing_value_bytes_;
+  value_reply_->preceding_bytes += kValuePieceBytes;
+  return piece;
 }
 
 SourceReply SourceReplyParser::parse_line(std::string_view line) {

@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/types.h"
+
 namespace memtide {
 
 inline constexpr std::string_view kSourceFlushRequest = "flush_all\r\n";
@@ -31,9 +33,12 @@ std::string format_marker_fetch(std::string_view tenant);
 // `command` is `add` or `set`.
 std::string format_marker_store(std::string_view command, std::string_view tenant, std::string_view value);
 
+inline constexpr size_t kValuePieceBytes = 64 * kKiB;
+
 struct SourceReply {
   enum class Type : uint8_t {
-    kValue,  // `text`, `client_flags`, `ttl_seconds`, and the CAS token in `number`.
+    kValue,       // `text`, `client_flags`, `ttl_seconds`, and the CAS token in `number`.
+    kValuePiece,  // Likewise, for kValuePieceBytes of a longer value. A kValue has the last bytes.
     kMiss,
     kSkipped,       // An item that is too large, stale, about to expire, or reserved for a refill.
     kWonToken,      // A skipped item, whose recache token the fetch has won.
@@ -54,9 +59,11 @@ struct SourceReply {
   uint64_t number = 0;
   uint32_t client_flags = 0;
   std::optional<uint32_t> ttl_seconds;  // At least 1, if the item expires.
+  uint32_t preceding_bytes = 0;         // These two count the bytes of the value that are not in `text`.
+  uint32_t following_bytes = 0;
 };
 
-// The replies do not depend on how the stream is divided. It buffers at most one value.
+// The replies do not depend on how the stream is divided. It buffers at most one piece of a value.
 class SourceReplyParser {
  public:
   // A value of more than `max_value_bytes` is skipped.
@@ -68,6 +75,7 @@ class SourceReplyParser {
   std::optional<SourceReply> take_reply();
 
  private:
+  SourceReply take_piece();
   static SourceReply parse_line(std::string_view line);
   SourceReply parse_value_header(std::string_view line);
 
@@ -75,7 +83,7 @@ class SourceReplyParser {
   std::string input_;
   size_t offset_ = 0;                       // Of the unparsed input.
   std::optional<SourceReply> value_reply_;  // Its data block is next.
-  uint64_t missing_value_bytes_ = 0;
+  uint32_t missing_value_bytes_ = 0;
 };
 
 }  // namespace memtide

@@ -35,6 +35,8 @@ class TenantWarming::Mailbox final : public WarmingPort {
 
   Need get_need() const override { return need_; }
   void set_need(Need need) { need_ = need; }
+  bool has_all_items() const override { return is_complete_ || need_ == Need::kNone; }
+  void set_complete(bool is_complete) { is_complete_ = is_complete; }
 
   void submit_ticket(std::shared_ptr<WarmingTicket> ticket) override {
     const bool is_posted = post_task([ticket](TenantWarming& owner) {
@@ -60,6 +62,7 @@ class TenantWarming::Mailbox final : public WarmingPort {
 
  private:
   std::atomic<Need> need_{Need::kAll};
+  std::atomic<bool> is_complete_{false};
   std::mutex mutex_;
   TenantWarming* owner_;
 };
@@ -156,5 +159,7 @@ void TenantWarming::save_end(std::function<void(Result<>)> on_saved) {
 }
 
 void TenantWarming::publish_need(WarmingPort::Need need) { mailbox_->set_need(need); }
+
+void TenantWarming::publish_completeness(bool has_all_items) { mailbox_->set_complete(has_all_items); }
 
 }  // namespace memtide

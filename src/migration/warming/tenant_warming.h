@@ -40,11 +40,14 @@ class TenantWarming final : private WarmingHost {
   std::unique_ptr<SourceLink> open_link() override;
   void add_items(std::vector<CopiedItem> items, std::function<void()> on_added) override;
   void clear_cache(std::function<void()> on_cleared) override;
+  void discard_pieces() override { updater_->discard_pieces(); }
   void select_absent_keys(std::vector<std::string> keys,
                           std::function<void(std::vector<std::string>)> on_selected) override;
   bool is_cache_full() override { return updater_->is_cache_full(config_.size_bytes, page_bytes_); }
+  bool has_evicted_items() const override { return updater_->has_evicted_items(); }
   void save_end(std::function<void(Result<>)> on_saved) override;
   void publish_need(WarmingPort::Need need) override;
+  void publish_completeness(bool has_all_items) override;
   UnixSeconds get_unix_time() const override { return updater_->get_unix_time(); }
   // Returns a callback for any thread, which runs `callback` on the warming thread unless this object is
   // gone.

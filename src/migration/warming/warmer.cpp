@@ -63,7 +63,7 @@ void Warmer::update_settings(WarmingSettings settings) {
 }
 
 std::optional<SavedWarmer> Warmer::save_state() const {
-  SavedWarmer saved{.is_copied = copier_.get_state() == WarmingState::kCopied};
+  SavedWarmer saved{.is_copied = copier_.has_copied_all()};
   if (is_clearing_cache_) return std::nullopt;
   if (phase_ != Phase::kBeforeCutover && !has_unchecked_copies_) return saved;
   if (!write_counts_ || is_copy_postponed_) return std::nullopt;
@@ -111,6 +111,7 @@ void Warmer::on_tick() {
   if (write_job_count_ > 0 && ++unconfirmed_tick_count_ > timeout_tick_count)
     return end_warming("a write has waited for warm_timeout: " + status_.last_error);
   if (retry_tick_count_ > 0) --retry_tick_count_;
+  copier_.publish_completeness();
   if (retry_tick_count_ == 0) link_ == nullptr ? open_link() : request_statistics();
   const bool may_copy = phase_ == Phase::kServing || (phase_ == Phase::kBeforeCutover && !is_copy_postponed_);
   if (may_copy && write_counts_ && is_marked_ && !is_unreachable_) copier_.on_tick();
@@ -229,6 +230,7 @@ Result<> Warmer::record_reply(SourceReply reply, Replies& replies) {
   if (reply.type == ReplyType::kError) return tl::unexpected(std::move(reply.text));
   if (sent_requests_.empty()) return make_error("the source has sent a reply without a request");
   const SentRequest request = sent_requests_.front();
+  const bool is_piece = reply.type == ReplyType::kValuePiece;
   // Before release 1.6.10, memcached refuses a key in base64.
   if (reply.type == ReplyType::kRefusal && (request.type != Type::kFetch || !needs_base64(*request.key)))
     return tl::unexpected(std::move(reply.text));
@@ -255,6 +257,8 @@ Result<> Warmer::record_reply(SourceReply reply, Replies& replies) {
              !(request.type == Type::kFetch && record_fetch(request, std::move(reply), replies))) {
     return make_error("the source's reply does not match its request");
   }
+  if (is_piece) return {};
+  ++reply_number_;
   if (request.job != nullptr && --request.job->unanswered_count == 0) replies.jobs.push_back(request.job);
   sent_requests_.pop_front();
   return {};
@@ -265,11 +269,16 @@ bool Warmer::record_fetch(const SentRequest& request, SourceReply reply, Replies
   switch (reply.type) {
     case ReplyType::kValue:
       ++(is_bulk ? status_.copied_items : status_.read_through_hits);
+      [[fallthrough]];
+    case ReplyType::kValuePiece:
       replies.items.push_back({.key = *request.key,
                                .value = std::move(reply.text),
                                .cas = reply.number,
                                .client_flags = reply.client_flags,
-                               .expiry = reply.ttl_seconds ? request.send_time + *reply.ttl_seconds : 0});
+                               .expiry = reply.ttl_seconds ? request.send_time + *reply.ttl_seconds : 0,
+                               .preceding_bytes = reply.preceding_bytes,
+                               .following_bytes = reply.following_bytes,
+                               .fetch_number = reply_number_});
       return true;
     case ReplyType::kMiss:
       if (is_bulk) copier_.record_miss();
@@ -366,6 +375,7 @@ void Warmer::clear_cache(std::function<void()> on_cleared) {
 
 void Warmer::close_link() {
   link_.reset();
+  ++reply_number_;
   copier_.cancel_pass();
   partial_write_counts_ = {};
   for (const SentRequest& request : std::exchange(sent_requests_, {})) {
@@ -386,6 +396,7 @@ void Warmer::fail_link(const std::string& error) {
               settings_.tenant, settings_.source, error);
   const bool has_client = std::ranges::count(queued_jobs_, false, &Job::is_bulk) > 0;
   close_link();
+  host_.discard_pieces();
   retry_tick_count_ = kReconnectTickCount;
   // A source that cannot tell counts as unchanged until its next statistics.
   has_unchecked_copies_ |= has_client && phase_ == Phase::kBeforeCutover;
@@ -398,6 +409,7 @@ void Warmer::end_warming(const std::string& cause) {
   log_event(LogLevel::kWarning, "warming_ended", "tenant={:?} source={:?} cause={:?} action={:?}",
             settings_.tenant, settings_.source, cause, "flush the source before any client returns to it");
   close_link();
+  host_.discard_pieces();
   has_unchecked_copies_ = false;
   set_phase(Phase::kEnding);
   advance_queued_jobs();

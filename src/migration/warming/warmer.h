@@ -130,6 +130,7 @@ class Warmer {
   std::unique_ptr<SourceLink> link_;
   SourceReplyParser parser_{0};
   std::deque<SentRequest> sent_requests_;
+  uint64_t reply_number_ = 0;                        // Of the reply to the oldest of them.
   std::vector<std::shared_ptr<Job>> queued_jobs_;    // They wait for the cutover, a link or the end.
   std::vector<std::shared_ptr<Job>> answered_jobs_;  // They wait for the cache.
   size_t write_job_count_ = 0;

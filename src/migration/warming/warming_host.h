@@ -15,12 +15,16 @@
 
 namespace memtide {
 
+// A large value arrives as consecutive pieces, which wait in the cache's log. It is stored with its last.
 struct CopiedItem {
   std::string key;
   std::string value;
   uint64_t cas = 0;  // 0 if the source has no tokens.
   uint32_t client_flags = 0;
   UnixSeconds expiry = 0;
+  uint32_t preceding_bytes = 0;  // These two count the bytes of the other pieces.
+  uint32_t following_bytes = 0;
+  uint64_t fetch_number = 0;  // Equal for the pieces of one value.
 };
 
 // One connection to the source. Destroying it closes it, and cancels its callback.
@@ -40,15 +44,21 @@ class WarmingHost {
   // Stores those of `items` whose keys have no item. One call of this and clear_cache at a time.
   virtual void add_items(std::vector<CopiedItem> items, std::function<void()> on_added) = 0;
   virtual void clear_cache(std::function<void()> on_cleared) = 0;
+  // Frees the pieces of a value whose rest will not come.
+  virtual void discard_pieces() = 0;
   // Keeps those of `keys` that have no item.
   virtual void select_absent_keys(std::vector<std::string> keys,
                                   std::function<void(std::vector<std::string>)> on_selected) = 0;
   // True if further items could displace others.
   virtual bool is_cache_full() = 0;
+  // Since the start of warming, or of this program.
+  virtual bool has_evicted_items() const = 0;
 
   // Succeeds once the end of warming is durable.
   virtual void save_end(std::function<void(Result<>)> on_saved) = 0;
   virtual void publish_need(WarmingPort::Need need) = 0;
+  // See WarmingPort::has_all_items.
+  virtual void publish_completeness(bool has_all_items) = 0;
   virtual UnixSeconds get_unix_time() const = 0;
 
  protected:
