@@ -244,6 +244,28 @@ TEST_F(ReplicaMarketTest, TheReplicasOfAnUnreachableRackArePromotedAtACongestedH
   EXPECT_EQ(sum_counter(&TrackerCounters::promoted_pages), page_count);
 }
 
+// Expected to fail: see journal/bug-l107-replacements-displace-only-copies.md.
+TEST_F(ReplicaMarketTest, ReplacementsForAnUnreachableRackDisplaceNoOnlyCopy) {
+  constexpr size_t kNeighbor = 7;
+  TestTenant& neighbor = fleet_.add_empty_tenant(kNeighbor);
+  fleet_.reload_tenant(neighbor,
+                       [](TenantSettings& settings) { settings.floor_pages = settings.size_pages; });
+  neighbor.start_writes(kTestTenantPages + 90, 6s);
+  borrower_.enable_replicas();
+  borrow_pages(6, 50);
+  fleet_.run_for(20s);
+  ASSERT_EQ(get_borrower().replica_pages, get_borrower().remote_pages);
+  const uint64_t revoked_pages = sum_counter(&TrackerCounters::revoked_replica_pages);
+  // Only the neighbor reads its items, and so notices the failure.
+  for (const size_t server : find_busiest_rack()) {
+    fleet_.set_paused(server, true);
+    fleet_.report_lender_event(kNeighbor, server, LenderEvent::kUnreachable);
+  }
+  fleet_.run_for(2s);
+  const uint64_t displaced_pages = sum_counter(&TrackerCounters::revoked_replica_pages) - revoked_pages;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(displaced_pages, 0), "displaced_pages");
+}
+
 TEST_F(ReplicaMarketTest, ASurgeOfAllOwnersEvictsNothingAndCausesNoStorm) {
   borrower_.enable_replicas();
   borrow_pages(8, 60);

@@ -1,4 +1,5 @@
 // Replicas, with the test as the tracker. The network has no fence, so a wrong slot would be read.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/cache/numbered_items.h"
@@ -82,6 +83,15 @@ TEST_F(ReplicationTest, TheLossOfTheFirstCopiesLosesNoItem) {
   EXPECT_GT(get_report().orphan_count, page_count * 3 / 4);
   EXPECT_EQ(get_report().lender_survival_share, 0);
   EXPECT_EQ(count_all_hits(), kItemCount);
+}
+
+// Expected to fail: see journal/bug-l107-replacements-displace-only-copies.md.
+TEST_F(ReplicationTest, TheSurvivalShareFallsAsSoonAsTheReplicasAreRevoked) {
+  harness_.recall_pages(kSecond, replicate_all());
+  harness_.finish_maintenance();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_report().rack_survival_share, 1), "rack_survival_share");
+  run_seconds(2);
+  EXPECT_EQ(get_report().rack_survival_share, 0);
 }
 
 TEST_F(ReplicationTest, ARevokedReplicaLosesNoItemAndBreaksNoLock) {
