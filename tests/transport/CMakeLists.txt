@@ -7,6 +7,7 @@ memtide_add_test(transport
     lender_monitor_test.cpp
     link_controller_test.cpp
     messaging_test.cpp
+    nonce_handshake_test.cpp
     page_io_test.cpp peer_listener_test.cpp
     page_request_processor_test.cpp
     read_hedging_test.cpp

@@ -7,6 +7,7 @@ memtide_add_library(peer
     handshake.cpp
     handshake_queue.cpp
     networking.cpp
+    nonce_handshake.cpp
     peer_connection.cpp
     peer_listener.cpp
     redundant_connect.cpp

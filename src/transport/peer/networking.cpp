@@ -127,6 +127,14 @@ std::optional<size_t> send_available(TcpSocket& socket, std::span<const char> by
   return to_transferred_bytes(sendmsg(socket.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
+asio::ip::tcp::endpoint get_remote_endpoint(int descriptor) {
+  asio::ip::tcp::endpoint endpoint;
+  auto endpoint_bytes = static_cast<socklen_t>(endpoint.capacity());
+  const bool is_known =
+      getpeername(descriptor, endpoint.data(), &endpoint_bytes) == 0 && endpoint.data()->sa_family != AF_UNIX;
+  return is_known ? endpoint : asio::ip::tcp::endpoint();
+}
+
 std::string format_remote_endpoint(const TcpSocket& socket) {
   ErrorCode error;
   const auto endpoint = socket.remote_endpoint(error);

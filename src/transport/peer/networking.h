@@ -83,5 +83,7 @@ std::string format_endpoint(const Endpoint& endpoint) {
 }
 
 std::string format_remote_endpoint(const TcpSocket& socket);
+// Unspecified unless the socket is a connected TCP socket.
+asio::ip::tcp::endpoint get_remote_endpoint(int descriptor);
 
 }  // namespace memtide

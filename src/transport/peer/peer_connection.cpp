@@ -109,6 +109,26 @@ std::nullopt_t log_failure(const std::string& address, const HandshakeExchange& 
                                       : log_refusal(address, exchange.get_tls_error());
 }
 
+asio::awaitable<ErrorCode> connect_socket(std::shared_ptr<TcpSocket> socket, asio::ip::tcp::endpoint endpoint,
+                                          Duration redundancy_duration) {
+  ErrorCode error;
+  if (!socket->is_open()) std::ignore = socket->open(endpoint.protocol(), error);
+  if (error) co_return error;
+  configure_peer_socket(*socket);
+  co_return co_await connect_redundantly(socket, endpoint, redundancy_duration);
+}
+
+// A client that is refused tries TLS, which logs the cause.
+std::optional<PeerSession> finish_nonce_handshake(const std::string& address,
+                                                  const std::optional<NonceHandshake>& handshake,
+                                                  bool is_server) {
+  if (!handshake || handshake->hello.channel != Channel::kForwarding) return std::nullopt;
+  if (const Result<> compatible = check_compatible(handshake->hello, handshake->welcome); !compatible)
+    return log_refusal(address, compatible.error());
+  const PeerIdentity& peer = is_server ? handshake->hello.client : handshake->welcome;
+  return PeerSession{Channel::kForwarding, peer.incarnation, nullptr, handshake->session};
+}
+
 }  // namespace
 
 asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(
@@ -122,12 +142,7 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(
   const Hello hello{.client = identity_, .channel = channel, .server_incarnation = incarnation};
   const std::vector<std::string> keys = keys_.get_keys();
   for (size_t index = 0;; ++index) {
-    ErrorCode error;
-    if (!socket->is_open()) std::ignore = socket->open(endpoint.protocol(), error);
-    if (!error) {
-      configure_peer_socket(*socket);
-      error = co_await connect_redundantly(socket, endpoint, redundancy_duration);
-    }
+    const ErrorCode error = co_await connect_socket(socket, endpoint, redundancy_duration);
     if (error) {
       resolver_.report_failure(address, resolved->front());
       if (failure != nullptr && error == asio::error::connection_refused) *failure = ConnectFailure::kRefused;
@@ -163,11 +178,35 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(
   }
 }
 
+asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_with_nonces(
+    std::shared_ptr<TcpSocket> socket, std::string address, bool& is_rejected) const {
+  const auto resolved = co_await resolver_.resolve_address(address);
+  if (!resolved) co_return log_refusal(address, resolved.error());
+  const HandshakeDeadline deadline(socket);
+  const ErrorCode error =
+      co_await connect_socket(socket, {resolved->front().address(), resolved->front().port()}, {});
+  if (error) {
+    resolver_.report_failure(address, resolved->front());
+    co_return log_unreachable(address, error);
+  }
+  const Hello hello{.client = identity_, .channel = Channel::kForwarding};
+  const std::optional<NonceHandshake> handshake = co_await start_nonce_handshake(*socket, keys_, hello);
+  is_rejected = !handshake && socket->is_open();
+  co_return finish_nonce_handshake(address, handshake, /*is_server=*/false);
+}
+
 asio::awaitable<std::optional<PeerSession>> PeerConnector::accept_peer(std::shared_ptr<TcpSocket> socket,
                                                                        HandshakeQueue& queue) const {
   const HandshakeDeadline deadline(socket);
   const std::string address = format_remote_endpoint(*socket);
   configure_peer_socket(*socket);
+  char type = 0;
+  co_await socket->async_receive(asio::buffer(&type, 1), TcpSocket::message_peek, kAwait);
+  if (type == kNonceHelloType) {
+    const std::optional<NonceHandshake> handshake =
+        co_await answer_nonce_handshake(*socket, keys_, identity_);
+    co_return finish_nonce_handshake(address, handshake, /*is_server=*/true);
+  }
   const bool has_turn = co_await queue.wait_for_turn(*socket, Clock::now() + kConnectTimeout);
   if (!has_turn) co_return log_unreachable(address, asio::error::operation_aborted);
 

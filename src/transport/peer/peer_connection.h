@@ -10,6 +10,7 @@
 #include "transport/peer/handshake.h"
 #include "transport/peer/handshake_queue.h"
 #include "transport/peer/networking.h"
+#include "transport/peer/nonce_handshake.h"
 #include "transport/peer/tls_stream.h"
 
 namespace memtide {
@@ -26,6 +27,7 @@ struct PeerSession {
   Channel channel = Channel::kControl;
   Incarnation peer_incarnation = 0;
   std::shared_ptr<TlsStream> tls;
+  std::shared_ptr<NonceSession> nonces;  // In place of `tls`, and only on Channel::kForwarding.
 };
 
 enum class ConnectFailure : uint8_t { kOther, kRefused, kOtherIncarnation, kNoLocalDescriptor };
@@ -43,6 +45,11 @@ class PeerConnector {
       std::shared_ptr<TcpSocket> socket, std::string address, Channel channel, Incarnation incarnation,
       Duration redundancy_duration = {}, ConnectFailure* failure = nullptr,
       std::function<bool()> can_start_handshake = {}) const;
+  // Likewise for Channel::kForwarding, without a key exchange. Sets `is_rejected` if the server has accepted
+  // the connection and closed it, as one without that handshake or with another key does.
+  asio::awaitable<std::optional<PeerSession>> connect_with_nonces(std::shared_ptr<TcpSocket> socket,
+                                                                  std::string address,
+                                                                  bool& is_rejected) const;
   // Performs the server's half of the handshake. Logs a refusal.
   asio::awaitable<std::optional<PeerSession>> accept_peer(std::shared_ptr<TcpSocket> socket,
                                                           HandshakeQueue& queue) const;
