@@ -83,7 +83,7 @@ TEST(StalledUploadTest, AbandonedSetDoesNotFollowItsRefusedRetry) {
   size_t refused_count = 0;
   for (SessionClient& client : clients) {
     abandoning.append_input("ms k 3\r\nold\r\n");
-    abandoning.register_writes({{.has_peer_closed = true}});
+    abandoning.register_writes({.has_peer_closed = true});
     refused_count += client.send_request("\r\n") == "NS\r\n" ? 1 : 0;
     ASSERT_NE(abandoning.send_request("mg k s\r\n"), "HD\r\nHD s3\r\n");
   }

@@ -79,6 +79,7 @@ void Connection::record_events(uint32_t events, TimePoint now) {
   is_readable_ |= (events & EPOLLIN) != 0 || has_close_event_;
   if ((events & EPOLLIN) != 0) {
     arrivals_.record_readable(now);
+    read_ahead_.record_readable(now);
     has_prefetch_step_ = is_awaiting_remote();
     if ((is_awaiting_remote() || state_ == Session::State::kAwaitsMemory) &&
         session_.needs_backlog_sample(now))
@@ -188,7 +189,10 @@ void Connection::execute_requests(TimePoint now, size_t work_bytes) {
   jobs_.add_work(process_input(now, std::min(limits.input_bytes, work_bytes), limits));
   has_read_remotely_ = is_awaiting_remote() || (has_read_remotely_ && !is_new_batch);
   // One send then takes the replies before and after the remote read. None waits for a second one.
-  if (is_awaiting_remote() && is_new_batch) {
+  // A send to a client that has closed can fail, which would end the connection before a write that waits.
+  const bool keeps_write = state_ == Session::State::kAwaitsWrite && has_peer_closed() &&
+                           output_.size() + worker_->output.size() <= kSmallBufferBytes;
+  if ((is_awaiting_remote() && is_new_batch) || keeps_write) {
     retain_replies(worker_->output, 0, worker_->output.size());
   } else {
     send_replies(worker_->output, 0);
@@ -251,20 +255,43 @@ size_t Connection::process_input(TimePoint now, size_t read_bytes, const Session
     }
     const Session::Progress progress = session_.process_requests(
         *input, worker_->output, now, context_->tenant.cache->get_unix_time(), limits);
-    state_ = progress.state;
     hidden_bytes += progress.work_bytes;
     if (progress.streamed_value_bytes > 0 || progress.request_count > 0) {
       expects_large_value_ = progress.streamed_value_bytes > kMaxReadBytes / 2;
     }
     retain_input(*input);
-    if (arrivals_.keep_last_bytes(state_ == Session::State::kNeedsInput ? 0 : input_.size()))
-      session_.record_input(arrivals_.get_oldest_time());
+    record_progress(progress);
   } while (may_read_again && state_ == Session::State::kNeedsInput && is_readable_ && is_writable_ &&
            !has_failed_ && worker_->output.size() < limits.output_bytes &&
            count_transferred_bytes() - initial_bytes + hidden_bytes + worker_->output.size() <
                limits.work_bytes);
   if (has_ended_ && state_ == Session::State::kNeedsInput) state_ = Session::State::kClosed;
   return hidden_bytes;
+}
+
+void Connection::record_progress(const Session::Progress& progress) {
+  state_ = progress.state;
+  if (progress.request_count > 0) read_ahead_.record_requests();
+  const bool needs_input = state_ == Session::State::kNeedsInput;
+  if ((needs_input || session_.has_partial_value()) && !input_.empty() && arrivals_.has_waiting_bytes())
+    read_ahead_.record_partial_request(
+        arrivals_.get_time_of_last_bytes(input_.size() + session_.get_streamed_bytes()));
+  if (arrivals_.keep_last_bytes(needs_input ? 0 : input_.size()))
+    session_.record_input(arrivals_.get_oldest_time());
+}
+
+// The reply waits for the next turn. A client that has closed would answer it with a reset, which discards
+// the bytes that its kernel still holds.
+bool Connection::execute_login(TimePoint now) {
+  if (session_.is_authenticated() || state_ != Session::State::kYielded) return false;
+  const Session::Progress progress = session_.process_requests(
+      input_, worker_->output, now, context_->tenant.cache->get_unix_time(), {.work_bytes = 1});
+  retain_replies(worker_->output, 0, worker_->output.size());
+  record_progress(progress);
+  if (state_ == Session::State::kNeedsInput) state_ = Session::State::kYielded;
+  if (state_ == Session::State::kAwaitsFill) waiter_.set_deadline(session_.get_fill_deadline());
+  has_short_write_ |= state_ == Session::State::kClosed && !output_.empty();
+  return progress.request_count > 0;
 }
 
 // The session receives most of a large value by itself. While memory is scarce, a turn starts with the
@@ -335,7 +362,7 @@ bool Connection::restore_state(const SavedConnection& saved) {
   if (!saved.input.empty()) {
     input_.append(saved.input);
     arrivals_.record_read(input_.size(), saved.arrival_time, /*is_socket_empty=*/true);
-    read_ahead_.record_read(input_.size(), saved.arrival_time, Clock::now());
+    read_ahead_.record_read(input_.size(), saved.arrival_time, saved.arrival_time, Clock::now());
     session_.record_read(saved.arrival_time);
   }
   session_.record_input(saved.arrival_time);
@@ -395,18 +422,33 @@ size_t Connection::count_readable_bytes(size_t max_bytes) {
   return std::min(readable_bytes_, max_bytes);
 }
 
+// A read has the timestamp of its last byte. A window lets a few more bytes through during a long pause, and
+// many during the read.
+size_t Connection::date_paused_input() {
+  const std::optional<Duration> wall_time = get_socket().peek_wall_time();
+  if (!wall_time) return SIZE_MAX;
+  arrivals_.record_readable(TimePoint(*wall_time - worker_->wall_clock_offset));
+  return is_plaintext() ? std::max<size_t>(get_socket().count_unread_bytes(), 1) : SIZE_MAX;
+}
+
 size_t Connection::receive_bytes(std::span<char> destination) {
   if (!is_readable_) return 0;
+  if (read_ahead_.follows_pause()) [[unlikely]]
+    destination = destination.first(std::min(destination.size(), date_paused_input()));
+  read_ahead_.prepare_read();
   const auto [result, wall_time, is_truncated] = stream_->read_bytes(destination);
   has_ended_ |= result == 0 || (result < 0 && errno != EAGAIN);
   const size_t received_bytes = std::max<ssize_t>(result, 0);
   const TimePoint now = Clock::now();
   const TimePoint kernel_time =
       wall_time ? std::min(TimePoint(*wall_time - worker_->wall_clock_offset), now) : now;
-  arrivals_.record_read(received_bytes, kernel_time, received_bytes < destination.size() && !is_truncated);
+  const TimePoint last_byte_time =
+      received_bytes > 0
+          ? read_ahead_.record_read(received_bytes, arrivals_.get_first_time(kernel_time), kernel_time, now)
+          : kernel_time;
+  arrivals_.record_read(received_bytes, last_byte_time, received_bytes < destination.size() && !is_truncated);
   if (received_bytes > 0) {
-    read_ahead_.record_read(received_bytes, kernel_time, now);
-    session_.record_read(kernel_time);
+    session_.record_read(last_byte_time);
     request_timer_.record_arrival(kernel_time);
     session_.record_input(arrivals_.get_oldest_time());
   }

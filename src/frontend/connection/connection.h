@@ -78,8 +78,8 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
 
-  void join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint now) {
-    read_ahead_.join_round(std::move(round), now);
+  void join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint /*now*/) {
+    read_ahead_.join_round(std::move(round));
   }
   bool is_in_round() const { return read_ahead_.is_in_round(); }
   bool has_peer_closed() const override { return has_ended_ || has_close_event_; }
@@ -148,6 +148,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   }
   void end_line_wait();
   size_t process_input(TimePoint now, size_t read_bytes, const Session::Limits& limits);
+  void record_progress(const Session::Progress& progress);
   size_t choose_read_bytes(size_t max_bytes, const Session::Limits& limits, bool is_first_read) const;
   uint64_t count_transferred_bytes() const;
   // Returns the buffer that has the input, or null if nothing has arrived.
@@ -155,6 +156,8 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   void retain_input(ByteBuffer& input);
   void unblock_sender();
   size_t count_readable_bytes(size_t max_bytes) override;
+  // Dates the input that has arrived in a pause. Returns how many bytes the next read may take.
+  size_t date_paused_input();
   size_t receive_bytes(std::span<char> destination) override;
   std::function<void()> make_weak_callback() override { return waiter_.make_weak_callback(); }
   bool awaits_round() override { return read_ahead_.awaits_round(waiter_); }
@@ -164,6 +167,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   size_t extend_input() override;
   size_t append_input(size_t max_bytes);
   std::string_view get_input() const override { return input_.get_bytes(); }
+  size_t count_bytes_since(TimePoint time) const override { return arrivals_.count_bytes_since(time); }
+  bool is_plaintext() const override { return is_transferable(); }
+  bool execute_login(TimePoint now) override;
   IpAddress get_peer_address() const override { return get_socket().get_address(); }
   size_t send_replies(ReplyBuffer& replies, size_t repeatable_bytes) override;
   bool accepts_replies() override { return is_memory_scarce_ ? prepare_replies() : !has_short_write_; }

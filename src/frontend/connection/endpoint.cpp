@@ -1,5 +1,6 @@
 #include "frontend/connection/endpoint.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 #include <future>
@@ -90,6 +91,11 @@ void Endpoint::set_sockets(const ListeningSockets& sockets) {
 
 void Endpoint::set_held(bool is_held) {
   hold_pause_ = is_held ? mover_.pause_moves() : nullptr;
+  if (is_held) {
+    hold_start_time_ = hold_start_time_.value_or(Clock::now());
+  } else if (const std::optional<TimePoint> start_time = std::exchange(hold_start_time_, std::nullopt)) {
+    closes_.record_hold(*start_time, Clock::now());
+  }
   tenant_.allows_saved_writes &= is_held;
   listener_.set_held(is_held);
   for (const auto& group : groups_) group->set_held(is_held);
@@ -122,9 +128,12 @@ SavedEndpoint Endpoint::save_connections() const {
   return saved;
 }
 
-// The PauseDetector of a new front end reports a pause, so a round orders the writes in the connections'
-// input.
+// The hold continues that of the previous endpoint, which has saved the connections no earlier than their
+// arrival times. At its end, a round orders the writes in their input.
 void Endpoint::restore_connections(const SavedEndpoint& saved) {
+  if (!saved.connections.empty())
+    hold_start_time_ =
+        std::ranges::max_element(saved.connections, {}, &SavedConnection::arrival_time)->arrival_time;
   set_held(true);
   allow_saved_writes();  // Nothing may execute yet.
   tenant_.start_time = saved.start_time.value_or(tenant_.start_time);
@@ -173,6 +182,7 @@ WorkerExecutor Endpoint::get_executor() const {
 }
 
 void Endpoint::start_round() {
+  listener_.collect_unix_input();
   listener_.drain_backlog([this, round = closes_.start_round(tenant_.pending_writes.take_sequence(),
                                                              Clock::now())] { dispatch_round(round); });
 }

@@ -4,6 +4,7 @@
 
 #include <boost/asio/thread_pool.hpp>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "frontend/connection/tenant_endpoint.h"
@@ -65,6 +66,7 @@ class Endpoint final : public TenantEndpoint {
   ConnectionMover mover_{resources_.balancer, groups_};
   Listener listener_;
   ConnectionMover::Pause hold_pause_;
+  std::optional<TimePoint> hold_start_time_;
 };
 
 }  // namespace memtide

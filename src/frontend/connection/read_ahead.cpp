@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/arithmetic.h"
+
 namespace memtide {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr Duration kMaxHeldBytesDelay = milliseconds(20);
 constexpr Duration kMinSearchTimeout = milliseconds(40);
 // The longest that other clients' writes wait for this client to send or to read.
 constexpr Duration kMaxClientWait = std::chrono::seconds(1);
+// A binary client can ask for the version and the mechanisms first. More would let anyone prolong a round.
+constexpr uint8_t kMaxLoginRequests = 4;
 
 bool is_older_than(const std::optional<TimePoint>& time, Duration age, TimePoint now) {
   return time && now >= *time + age;
@@ -27,12 +31,26 @@ ReadAhead::ReadAhead(Source& source, Session& session, CloseMonitor& monitor, Wa
                      std::function<void()> on_ready)
     : source_(source), session_(session), monitor_(monitor), waiter_(waits, std::move(on_ready)) {}
 
-void ReadAhead::record_read(size_t byte_count, TimePoint arrival_time, TimePoint now) {
+void ReadAhead::prepare_read() {
+  if (!source_.get_socket().has_timestamps()) monitor_.get_arrival_order().collect_events();
+}
+
+TimePoint ReadAhead::record_read(size_t byte_count, TimePoint first_time, TimePoint arrival_time,
+                                 TimePoint now) {
   monitor_.record_read(now);
   has_unchecked_input_ = true;
   backlog_bytes_ += byte_count;
   last_read_time_ = now;
   last_arrival_time_ = arrival_time;
+  const ClientSocket& socket = source_.get_socket();
+  if (socket.has_timestamps()) {
+    times_.record_read(byte_count, first_time, arrival_time);
+    return arrival_time;
+  }
+  const ArrivalOrder::Times times =
+      monitor_.get_arrival_order().take_times(socket.get_descriptor(), times_.is_idle());
+  times_.record_read(byte_count, times);
+  return times.last_time;
 }
 
 bool ReadAhead::awaits_round(const Waiter& waiter) {
@@ -46,16 +64,12 @@ bool ReadAhead::awaits_round(const Waiter& waiter) {
   return awaited_round_ != 0;
 }
 
-void ReadAhead::join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint now) {
+void ReadAhead::join_round(std::shared_ptr<const CloseMonitor::Round> round) {
   if (is_in_round()) return;
   participation_ = std::make_unique<Participation>(Participation{.round = std::move(round)});
   has_step_ = true;
   if (!participation_->round->follows_pause) return;
-  // The kernel's timestamp of the last read is that of the close, if that has followed the bytes.
   const ClientSocket::Timing timing = source_.get_socket().get_timing();
-  participation_->is_overdue =
-      timing.time_since_receive >= WriteSequencer::kMinAbandonedDelay ||
-      is_older_than(source_.get_status().arrival_time, WriteSequencer::kMinAbandonedDelay, now);
   participation_->held_bytes_delay =
       std::clamp(kHeldBytesRoundTrips * timing.min_round_trip_time, kMinHeldBytesDelay, kMaxHeldBytesDelay);
 }
@@ -98,33 +112,77 @@ void ReadAhead::stop() {
 }
 
 void ReadAhead::continue_round(TimePoint now) {
-  const CloseMonitor::Round& round = *participation_->round;
-  std::optional<WriteSequencer::Registration>& registration = participation_->registration;
+  const std::optional<WriteSequencer::Registration>& registration = participation_->registration;
   if (!registration) {
-    if (continue_search(now)) return;
-    const Source::Status status = source_.get_status();
-    const TimePoint arrival_time = status.arrival_time.value_or(last_arrival_time_);
-    // An open connection may still be abandoned. But its newer input may retry a write that the round lacks.
-    if (status.has_peer_closed || (is_older_than(status.arrival_time, PendingWrites::kMinRetryDelay, now) &&
-                                   last_arrival_time_ < round.start_time && !status.has_blocked_replies)) {
-      // Without the kernel's timestamps, arrival times are those of the reads, and the accept order decides.
-      registration = {
-          {.rank = {round.sequence, !status.has_peer_closed, std::min(arrival_time, round.start_time),
-                    source_.get_socket().get_accept_index()},
-           .arrival_time = arrival_time,
-           .has_peer_closed = status.has_peer_closed,
-           .is_unordered = status.has_peer_closed && round.follows_long_pause},
-          participation_->is_overdue};
-      // No write runs before those of a lower rank are in the table.
-      awaited_round_ = round.number;
-      has_unchecked_input_ = false;
+    const bool is_searching = continue_search(now);
+    if (participation_->login_request_count < kMaxLoginRequests && source_.execute_login(now)) {
+      ++participation_->login_request_count;
+      has_step_ = true;
+      return;
     }
+    if (is_searching) return;
+    make_registration(now);
   }
-  if (registration && session_.register_writes(source_.get_input(), *registration)) return;
+  if (registration &&
+      session_.register_writes(source_.get_input().substr(0, participation_->input_bytes), *registration))
+    return;
   if (registration && registration->has_peer_closed)
     monitor_.unwatch_socket(source_.get_socket().get_descriptor());
   participation_.reset();
   update(now);
+}
+
+void ReadAhead::make_registration(TimePoint now) {
+  const CloseMonitor::Round& round = *participation_->round;
+  const Source::Status status = source_.get_status();
+  const ClientSocket& socket = source_.get_socket();
+  const std::optional<TimePoint> partial_time = times_.get_partial_request_time();
+  const std::optional<TimePoint> waiting_time = partial_time ? partial_time : status.arrival_time;
+  TimePoint arrival_time = waiting_time.value_or(last_arrival_time_);
+  size_t newer_bytes = 0;
+  if (!status.has_peer_closed) {
+    // An open connection may still be abandoned. On a Unix socket, its input can be as old as the pause.
+    if (!socket.has_timestamps()) arrival_time = TimePoint::min();
+    if (waiting_time.value_or(TimePoint::max()) >= round.start_time || status.has_blocked_replies ||
+        now < arrival_time + PendingWrites::kMinRetryDelay)
+      return;
+    // But the requests that have begun since the round's start may retry a write that the round lacks.
+    newer_bytes = source_.count_bytes_since(round.start_time);
+  }
+  const std::string_view input = source_.get_input();
+  const size_t first_request_bytes = session_.measure_first_request(input);
+  participation_->input_bytes = std::max(subtract_saturating(input.size(), newer_bytes),
+                                         times_.is_request_start_dated() ? first_request_bytes : 0);
+  const InputTimes::Estimate estimate = estimate_write_time(
+      {arrival_time, last_arrival_time_, first_request_bytes == input.size(), source_.is_plaintext()});
+  // ArrivalOrder shows only that input has arrived before the end of a pause, and not how long before.
+  const auto is_overdue = [&](const Pause& pause) {
+    const bool is_at_end = !pause.is_idle && estimate.time < pause.end_time + PauseDetector::kMinPause;
+    const TimePoint time = !socket.has_timestamps() && is_at_end ? pause.start_time : estimate.time;
+    return pause.get_delay(time) >= WriteSequencer::kMinAbandonedDelay;
+  };
+  participation_->registration = {
+      .rank = {round.sequence, !status.has_peer_closed, estimate.time, socket.get_accept_index()},
+      .arrival_time = arrival_time,
+      .has_peer_closed = status.has_peer_closed,
+      .is_unordered =
+          status.has_peer_closed && round.follows_pause && std::ranges::any_of(round.pauses, is_overdue),
+      .interval = estimate.interval};
+  // No write runs before those of a lower rank are in the table.
+  awaited_round_ = round.number;
+  has_unchecked_input_ &= newer_bytes > 0;
+}
+
+InputTimes::Estimate ReadAhead::estimate_write_time(const InputTimes::Input& input) {
+  const ClientSocket& socket = source_.get_socket();
+  if (!socket.has_timestamps()) {
+    prepare_read();
+    return times_.estimate_unix_time(input, monitor_.get_arrival_order().take_times(socket.get_descriptor()));
+  }
+  // Without a pause, a close follows its bytes by less than the resolution of that interval.
+  const PendingWrites::Interval data_interval =
+      participation_->round->follows_pause ? socket.get_timing().receive_interval : PendingWrites::Interval();
+  return times_.estimate_tcp_time(input, data_interval);
 }
 
 bool ReadAhead::continue_search(TimePoint now) {

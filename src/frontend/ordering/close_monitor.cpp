@@ -59,11 +59,17 @@ void CloseMonitor::unwatch_socket(int descriptor) const {
   epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
+void CloseMonitor::record_hold(TimePoint start_time, TimePoint end_time) {
+  const std::scoped_lock lock(mutex_);
+  hold_ = {start_time, end_time};
+  hold_end_time_ = end_time;
+}
+
 bool CloseMonitor::needs_round(int own_descriptor, TimePoint arrival_time) const {
   // The thread's latest check that found nothing. It precedes all input of a later monitor at the same
   // address.
   thread_local std::pair<const CloseMonitor*, TimePoint> empty_check;
-  if (pauses_.get_pause_time() > handled_pause_time_.load()) return true;
+  if (has_new_pause()) return true;
   if (empty_check.first == this && arrival_time < empty_check.second) return false;
   const TimePoint start_time = Clock::now();
   const uint64_t accept_sequence = accept_sequence_;
@@ -102,12 +108,12 @@ bool CloseMonitor::has_active_round() {
 
 std::shared_ptr<const CloseMonitor::Round> CloseMonitor::start_round(uint64_t sequence, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  const TimePoint pause_time = pauses_.get_pause_time();
+  const TimePoint pause_time = get_pause_time();
   return {new Round{.number = ++started_number_,
                     .sequence = sequence,
                     .start_time = now,
                     .follows_pause = pause_time > handled_pause_time_.load(),
-                    .follows_long_pause = pauses_.get_long_pause_time() > handled_pause_time_.load()},
+                    .pauses = {pauses_.get_long_pause(), hold_}},
           [this, pause_time](const Round* round) {
             delete round;
             finish_round(pause_time);

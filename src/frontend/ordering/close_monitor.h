@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -19,6 +20,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "frontend/ordering/arrival_order.h"
 #include "frontend/ordering/pause_detector.h"
 
 namespace memtide {
@@ -36,7 +38,7 @@ class CloseMonitor {
     uint64_t sequence = 0;  // For PendingWrites::Rank.
     TimePoint start_time;   // The round covers the closes that have arrived before.
     bool follows_pause = false;
-    bool follows_long_pause = false;
+    std::array<Pause, 2> pauses;  // The process's latest long one, and the tenant's latest hold.
   };
 
   // Runs on any thread, and must not use the monitor.
@@ -63,6 +65,14 @@ class CloseMonitor {
   void start_accept() { ++accept_sequence_; }
   void finish_accept() { ++accept_sequence_; }
 
+  ArrivalOrder& get_arrival_order() { return arrival_order_; }
+
+  // The tenant's connections have been held, which is a pause for them.
+  void record_hold(TimePoint start_time, TimePoint end_time);
+  // The end of the latest pause or hold.
+  TimePoint get_pause_time() const { return std::max(pauses_.get_pause_time(), hold_end_time_.load()); }
+  // True until a round has followed it.
+  bool has_new_pause() const { return get_pause_time() > handled_pause_time_.load(); }
   // See PauseDetector::record_read.
   void record_read(TimePoint now) { pauses_.record_read(now); }
   // For the input that the connection `own_descriptor` has read. Its own close does not count. A retry
@@ -90,14 +100,17 @@ class CloseMonitor {
   PauseDetector& pauses_;
   const int epoll_descriptor_;
   std::atomic<TimePoint> handled_pause_time_;
+  std::atomic<TimePoint> hold_end_time_{TimePoint::min()};
   std::atomic<uint64_t> accept_sequence_{0};  // Odd during an accept.
   alignas(kCacheLineBytes) std::mutex mutex_;
   Callback on_request_;
+  Pause hold_;
   uint64_t requested_number_ = 0;
   uint64_t started_number_ = 0;
   uint64_t finished_number_ = 0;
   bool is_round_active_ = false;
   absl::flat_hash_map<const Callback*, uint64_t> awaited_numbers_;
+  alignas(kCacheLineBytes) ArrivalOrder arrival_order_;
 };
 
 }  // namespace memtide

@@ -11,6 +11,11 @@ bool PauseDetector::record_tick(TimePoint now) {
   return is_timer_running_;
 }
 
+Pause PauseDetector::get_long_pause() {
+  const std::scoped_lock lock(mutex_);
+  return long_pause_;
+}
+
 void PauseDetector::record_activity(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   advance_time(now);
@@ -20,7 +25,8 @@ void PauseDetector::record_activity(TimePoint now) {
 }
 
 void PauseDetector::advance_time(TimePoint now) {
-  if (now >= running_time_ + kMinLongPause) long_pause_time_ = now;
+  if (now >= running_time_ + kMinLongPause)
+    long_pause_ = {running_time_, now, /*is_idle=*/!is_timer_running_};
   if (now >= running_time_ + kMinPause) pause_time_ = now;
   running_time_ = std::max(running_time_, now);
 }

@@ -19,12 +19,38 @@ PendingWrites::Entry& PendingWrites::add_entry(const Batch& batch, const Write& 
   if (!registration.is_unordered) return *entry;
   for (Entry& other : entries) {
     const Registration& other_registration = other.batch->registration;
+    Entry* const later = std::max(&other, entry);
     if (&other != entry && other_registration.is_unordered &&
         other_registration.rank.sequence == registration.rank.sequence &&
-        (other.has_replacement || entry->has_replacement))
-      std::max(&other, entry)->has_conflict = true;
+        (other.has_replacement || entry->has_replacement) &&
+        !std::min(&other, entry)->batch->registration.interval.precedes(later->batch->registration.interval))
+      later->has_conflict = true;
   }
   return *entry;
+}
+
+// No other write of its connection follows such a write, so any rank keeps the waits free of cycles.
+void PendingWrites::reorder_closed_writes(uint64_t hash, const Registration& added) {
+  auto& entries = entries_[hash];
+  const auto find_entry = [&](const Rank& rank) {
+    return std::ranges::lower_bound(entries, rank, {}, &Entry::get_rank);
+  };
+  const uint64_t sequence = added.rank.sequence;
+  const std::span closed_entries(find_entry({sequence}), find_entry({sequence, /*is_open=*/true}));
+  const std::span open_entries(closed_entries.data() + closed_entries.size(), find_entry({sequence + 1}));
+  bool has_moved = false;
+  for (const Entry& closed : closed_entries) {
+    Queue& queue = *closed.batch->queue;
+    Registration& registration = queue.batches.front().registration;
+    const auto is_earlier = [&](const Entry& open) {
+      return open.batch->registration.interval.precedes(registration.interval);
+    };
+    if (queue.writes.size() == 1 && (added.rank.is_open ? added.interval.precedes(registration.interval)
+                                                        : registration.rank == added.rank &&
+                                                              std::ranges::any_of(open_entries, is_earlier)))
+      has_moved = registration.rank.is_open = true;
+  }
+  if (has_moved) std::ranges::sort(entries, {}, &Entry::get_rank);
 }
 
 void PendingWrites::append_writes(Queue& queue, std::span<const Write> writes,
@@ -37,6 +63,9 @@ void PendingWrites::append_writes(Queue& queue, std::span<const Write> writes,
   for (const Write& write : writes) {
     add_entry(batches.back(), write);
     queue.writes.emplace_back(write.hash, write.request_index);
+  }
+  if (registration.interval.end_time != TimePoint::max()) {
+    for (const Write& write : writes) reorder_closed_writes(write.hash, registration);
   }
 }
 
@@ -116,7 +145,7 @@ SavedWrites PendingWrites::Client::save_writes(uint64_t first_request_index) con
   SavedWrites saved{.has_peer_closed = queue_->has_peer_closed};
   auto write = queue_->writes.begin();
   for (const Batch& batch : queue_->batches) {
-    const auto& [rank, arrival_time, has_peer_closed, is_unordered] = batch.registration;
+    const auto& [rank, arrival_time, has_peer_closed, is_unordered, interval] = batch.registration;
     saved.batches.push_back({rank.sequence, rank.is_open, rank.arrival_time, rank.accept_index, arrival_time,
                              has_peer_closed, is_unordered});
     for (; write != queue_->writes.end() && write->second <= batch.last_request_index; ++write) {
@@ -216,7 +245,10 @@ PendingWrites::Admission PendingWrites::Client::admit_write(uint64_t hash, uint6
   for (const Entry& entry : entries.first(own_index) | std::views::reverse) {
     Queue& queue = *entry.batch->queue;
     const bool is_blocker = must_follow(entry, arrival_time);
-    if (is_blocker && is_set && !has_conflict && entry.is_supersedable && queue.admitted_hash != hash) {
+    // A round may be about to register this write before one that has arrived later.
+    const bool is_later = own_index < entries.size() || arrival_time >= entry.get_rank().arrival_time;
+    if (is_blocker && is_set && is_later && !has_conflict && entry.is_supersedable &&
+        queue.admitted_hash != hash) {
       supersedes_writes = true;
     } else if (is_blocker || (&queue != queue_.get() && ++parallel_count == kMaxParallelWrites)) {
       wait_for_write(queue, entry.last_request_index);

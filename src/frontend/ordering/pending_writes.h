@@ -64,11 +64,25 @@ class PendingWrites {
     uint64_t accept_index = 0;
   };
 
+  // The writes of a connection have begun to arrive within it.
+  struct Interval {
+    // The times of ArrivalOrder are late, so they cannot be compared with the kernel's.
+    bool precedes(const Interval& other) const {
+      return is_unix == other.is_unix && end_time < other.start_time;
+    }
+
+    TimePoint start_time = TimePoint::min();
+    TimePoint end_time = TimePoint::max();
+    bool is_unix = false;
+  };
+
   struct Registration {
     Rank rank;
     TimePoint arrival_time;  // Of the connection's oldest unexecuted request.
     bool has_peer_closed = false;
-    bool is_unordered = false;  // Against other unordered writes with the same sequence, the rank is a guess.
+    // Against other unordered writes with the same sequence, the rank is a guess, unless the intervals tell.
+    bool is_unordered = false;
+    Interval interval;
   };
 
   enum class Admission : uint8_t {
@@ -130,6 +144,9 @@ class PendingWrites {
   // These require the mutex.
   Entry& add_entry(const Batch& batch, const Write& write);
   void append_writes(Queue& queue, std::span<const Write> writes, const Registration& registration);
+  // The rank of a closed connection precedes the open ones of its round. Moves the only write of such a
+  // connection behind those, if one of them has certainly written the key before.
+  void reorder_closed_writes(uint64_t hash, const Registration& added);
   // Removes and returns the writes whose rank has a greater sequence. The caller appends them again.
   std::vector<Write> take_writes_after(Queue& queue, uint64_t sequence);
   void remove_first_write(Queue& queue);

@@ -186,6 +186,21 @@ size_t Session::count_missing_bytes(std::string_view input) const {
   return decoder.missing_bytes;
 }
 
+size_t Session::measure_first_request(std::string_view input) const {
+  DecoderState decoder = decoder_;
+  configure_decoder(decoder);
+  RequestBatch& batch = context_->batch;
+  batch.clear();
+  const size_t decoded_bytes = decode_requests(decoder, input, batch, 1);
+  const bool is_complete = batch.size() > 0;
+  batch.clear();
+  if (is_complete) return decoded_bytes;
+  if (decoder.streamed_bytes == 0) return input.size();
+  // The decoder does not pass a value that is partly in the log.
+  decoder.discard_streamed_value();
+  return std::min<size_t>(decoder.value_offset + decoder.discard_bytes, input.size());
+}
+
 void Session::process_group(Call& call) {
   configure_decoder(decoder_);
   // Authentication changes how the next request is decoded.

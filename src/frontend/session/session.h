@@ -81,9 +81,12 @@ class Session final {
   // Continues on another worker. Requires State::kNeedsInput, and no partial value.
   void set_context(const SessionContext& context) { context_ = &context; }
   bool has_partial_value() const { return decoder_.streamed_bytes > 0; }
+  size_t get_streamed_bytes() const { return decoder_.streamed_bytes; }
   bool is_within_long_line() const { return decoder_.key_list.is_long; }
   // The bytes that the last request of `input` lacks, or 0 if that is not known.
   size_t count_missing_bytes(std::string_view input) const;
+  // How many bytes of `input` belong to its first request.
+  size_t measure_first_request(std::string_view input) const;
   // The memory that the session holds without a reservation.
   size_t get_buffered_bytes() const {
     return remote_reads_.get_unreserved_bytes() + (download_ ? download_->get_frame_bytes() : 0) +

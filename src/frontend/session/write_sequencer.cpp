@@ -71,7 +71,8 @@ bool WriteSequencer::register_writes(std::string_view input, const DecoderState&
   };
   batch.clear();
   const size_t request_count = uses_reserve ? kReservedWriteCount : kScanRequestCount;
-  scan.offset += decode_requests(scan.decoder, input.substr(scan.offset), batch, request_count);
+  scan.offset +=
+      decode_requests(scan.decoder, input.substr(std::min(scan.offset, input.size())), batch, request_count);
   for (size_t index = 0; index < batch.size(); ++index, ++scan.request_index)
     add_request(batch.get_requests()[index], batch.get_operations()[index], /*is_complete=*/true);
   bool has_more = batch.size() == request_count;
@@ -86,7 +87,7 @@ bool WriteSequencer::register_writes(std::string_view input, const DecoderState&
     }
   }
   batch.clear();
-  may_be_abandoned_ |= registration.is_overdue && reply_end_ > executed_count_;
+  may_be_abandoned_ |= registration.is_unordered && reply_end_ > executed_count_;
   may_be_abandoned_ &= !scan.decoder.is_closed;
   client_.add_writes(writes, registration);
   return has_more;

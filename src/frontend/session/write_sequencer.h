@@ -36,9 +36,8 @@ class WriteSequencer {
 
   enum class WriteDecision : uint8_t { kExecute, kWait, kInvalidate, kSupersede, kSkip };
 
-  struct Registration : PendingWrites::Registration {
-    bool is_overdue = false;  // The writes have waited for kMinAbandonedDelay.
-  };
+  // Only closed connections whose writes have waited for kMinAbandonedDelay in a pause are unordered.
+  using Registration = PendingWrites::Registration;
 
   // `on_wake` ends a wait, on any thread.
   WriteSequencer(TenantContext& tenant, std::function<void()> on_wake)

@@ -23,6 +23,13 @@ IpAddress get_peer_user(int descriptor) {
   return make_user_address(credentials.uid);
 }
 
+// Of the kernel's latest tick.
+TimePoint read_tick_time() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return TimePoint(to_duration(time));
+}
+
 }  // namespace
 
 int accept_client(int listening_descriptor, IpAddress& address) {
@@ -71,7 +78,7 @@ Duration measure_wall_clock_offset() {
   return offset;
 }
 
-ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) const {
+ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination, int flags) const {
   iovec part{destination.data(), destination.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   // A Unix socket has no timestamps, but its client can pass descriptors. Without a control buffer the kernel
@@ -79,8 +86,8 @@ ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) c
   msghdr message{.msg_iov = &part,
                  .msg_iovlen = 1,
                  .msg_control = &control,
-                 .msg_controllen = is_user_address(address_) ? 0 : control.size()};
-  Receipt receipt{.byte_count = recvmsg(descriptor_, &message, MSG_DONTWAIT)};
+                 .msg_controllen = has_timestamps() ? control.size() : 0};
+  Receipt receipt{.byte_count = recvmsg(descriptor_, &message, MSG_DONTWAIT | flags)};
   receipt.is_truncated = (message.msg_flags & MSG_CTRUNC) != 0;
   if (const cmsghdr* header = CMSG_FIRSTHDR(&message); receipt.byte_count > 0 && header != nullptr) {
     timespec time{};
@@ -88,6 +95,11 @@ ClientSocket::Receipt ClientSocket::receive_bytes(std::span<char> destination) c
     receipt.wall_time = to_duration(time);
   }
   return receipt;
+}
+
+std::optional<Duration> ClientSocket::peek_wall_time() const {
+  char byte = 0;
+  return has_timestamps() ? receive_bytes({&byte, 1}, MSG_PEEK).wall_time : std::nullopt;
 }
 
 std::string_view ClientSocket::peek_bytes(std::span<char> buffer) const {
@@ -113,11 +125,18 @@ void ClientSocket::acknowledge_input() const {
 ClientSocket::Timing ClientSocket::get_timing() const {
   tcp_info info{};
   socklen_t info_bytes = sizeof(info);
+  const TimePoint start_time = read_tick_time();
   if (getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &info_bytes) != 0)
-    info.tcpi_last_data_recv = info.tcpi_last_data_sent = UINT32_MAX;
-  return {.time_since_receive = std::chrono::milliseconds(info.tcpi_last_data_recv),
+    return {.time_since_receive = Duration::max(), .time_since_send = Duration::max()};
+  const Duration time_since_receive = std::chrono::milliseconds(info.tcpi_last_data_recv);
+  // These times count the kernel's ticks. The bytes have arrived before the next one, which can be late.
+  timespec tick{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
+  return {.time_since_receive = time_since_receive,
           .time_since_send = std::chrono::milliseconds(info.tcpi_last_data_sent),
-          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)};
+          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
+          .receive_interval = {start_time - time_since_receive,
+                               read_tick_time() - time_since_receive + (2 * to_duration(tick))}};
 }
 
 ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {

@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "base/system/address.h"
 #include "base/types.h"
+#include "frontend/ordering/input_times.h"
 #include "frontend/session/connection_list.h"
 
 namespace memtide {
@@ -35,8 +36,7 @@ void refuse_connection(int descriptor, std::string_view line);
 // Owns the descriptor, and counts itself in the tenant's and the process's open connections.
 class ClientSocket {
  public:
-  // A socket with fewer unread bytes has an open receive window, so its client is not held back.
-  static constexpr size_t kMinBlockingBytes = 16 * kKiB;
+  static constexpr size_t kMinBlockingBytes = InputTimes::kMinBlockingBytes;
 
   ClientSocket(int descriptor, const IpAddress& address, uint64_t accept_index, ConnectionList& list,
                std::atomic<uint32_t>& process_count)
@@ -66,6 +66,8 @@ class ClientSocket {
 
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
+  // Without them, ArrivalOrder dates its input.
+  bool has_timestamps() const { return !is_user_address(address_); }
   // Counts the tenant's connections.
   uint64_t get_accept_index() const { return accept_index_; }
 
@@ -77,7 +79,10 @@ class ClientSocket {
     bool is_truncated = false;  // The read has stopped short, although more bytes may be readable.
   };
 
-  Receipt receive_bytes(std::span<char> destination) const;
+  // `flags` are those of recv.
+  Receipt receive_bytes(std::span<char> destination, int flags = 0) const;
+  // Receipt::wall_time of the first unread byte.
+  std::optional<Duration> peek_wall_time() const;
   // Copies unread bytes to `buffer` and returns them. They stay in the socket.
   std::string_view peek_bytes(std::span<char> buffer) const;
   size_t count_unread_bytes() const;
@@ -90,6 +95,7 @@ class ClientSocket {
     Duration time_since_receive{};  // Of data, by the kernel.
     Duration time_since_send{};     // A client that reads lets the kernel transmit more.
     Duration min_round_trip_time{};
+    PendingWrites::Interval receive_interval;  // Contains the last arrival of data, which a close is not.
   };
 
   // A Unix socket has no times, and reports the longest ones.

@@ -70,16 +70,28 @@ void Listener::set_sockets(const ListeningSockets& sockets) {
     const int descriptor = socket->get_descriptor();
     ClientSocket::configure_listener(descriptor);
     closes_.watch_listener(descriptor);
+    if (!socket->get_path().empty()) closes_.get_arrival_order().watch_listener(descriptor);
     acceptors_.emplace_back(resources_.acceptor_context, socket,
-                            [this, descriptor] { return accept_connection(descriptor); });
+                            [this, socket] { return accept_connection(*socket); });
   }
 }
 
 void Listener::drain_backlog(std::function<void()> on_drained) {
-  const bool was_held = std::exchange(is_held_, false);
-  for (Acceptor& acceptor : acceptors_) acceptor.accept_queued_connections();
-  is_held_ = was_held;
+  for (Acceptor& acceptor : acceptors_) accept_queued_connections(acceptor);
   handshaker_.process_arrived_input(std::move(on_drained));
+}
+
+void Listener::collect_unix_input() {
+  for (Acceptor& acceptor : acceptors_) {
+    if (!acceptor.get_socket()->get_path().empty()) accept_queued_connections(acceptor);
+  }
+  closes_.get_arrival_order().collect_events();
+}
+
+void Listener::accept_queued_connections(Acceptor& acceptor) {
+  const bool was_held = std::exchange(is_held_, false);
+  acceptor.accept_queued_connections();
+  is_held_ = was_held;
 }
 
 std::unique_ptr<Stream> Listener::adopt_connection(const SavedConnection& saved, uint32_t worker_index) {
@@ -87,6 +99,8 @@ std::unique_ptr<Stream> Listener::adopt_connection(const SavedConnection& saved,
                                                tenant_.worker_counters[worker_index].connections,
                                                resources_.open_connections);
   if (!closes_.watch_connection({worker_index, saved.descriptor})) return nullptr;
+  if (!socket->has_timestamps())
+    closes_.get_arrival_order().watch_connection(saved.descriptor, /*is_accepted=*/false);
   return std::make_unique<Stream>(std::move(socket), *pacer_);
 }
 
@@ -103,11 +117,12 @@ void Listener::remove_acceptors_if(const std::function<bool(Acceptor&)>& predica
   });
 }
 
-boost::system::error_code Listener::accept_connection(int listening_descriptor) {
+boost::system::error_code Listener::accept_connection(const ListeningSocket& socket) {
   if (is_held_) return {EBUSY, boost::system::system_category()};  // The Acceptor tries again later.
   IpAddress address{};
   closes_.start_accept();
-  const int descriptor = accept_client(listening_descriptor, address);
+  if (!socket.get_path().empty()) closes_.get_arrival_order().collect_events();
+  const int descriptor = accept_client(socket.get_descriptor(), address);
   const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
   if (descriptor >= 0) admit_connection(descriptor, address, callbacks_.add_stream, /*is_forwarded=*/false);
   closes_.finish_accept();
@@ -143,6 +158,7 @@ void Listener::admit_connection(int descriptor, const IpAddress& address,
     refuse_connection(descriptor, kTooManyConnectionsLine);
     return;
   }
+  if (is_user_address(address)) closes_.get_arrival_order().watch_connection(descriptor, !is_forwarded);
   configure_client_socket(descriptor);
   tenant_.accepted_connections.add(1);
   auto socket = std::make_unique<ClientSocket>(descriptor, address, tenant_.accepted_connections.get_value(),

@@ -54,7 +54,9 @@ class Listener {
   // Calls `on_drained` once add_stream has got every connection on which a client can have sent a request
   // before this call. With TLS that can be later. Requires that the previous call's callback has run.
   void drain_backlog(std::function<void()> on_drained);
-  // While held, only drain_backlog accepts connections. The others stay in the kernel's queue.
+  // Gives the input that has arrived on Unix sockets its ArrivalOrder::Times, also in the listener's queue.
+  void collect_unix_input();
+  // While held, only these two accept connections. The others stay in the kernel's queue.
   void set_held(bool is_held) { is_held_ = is_held; }
   // Returns the stream of a connection that another program has accepted, or null after closing it.
   std::unique_ptr<Stream> adopt_connection(const SavedConnection& saved, uint32_t worker_index);
@@ -66,7 +68,8 @@ class Listener {
 
  private:
   void remove_acceptors_if(const std::function<bool(Acceptor&)>& predicate);
-  boost::system::error_code accept_connection(int listening_descriptor);
+  void accept_queued_connections(Acceptor& acceptor);
+  boost::system::error_code accept_connection(const ListeningSocket& socket);
   void admit_connection(int descriptor, const IpAddress& address, const StreamHandler& add_plain_stream,
                         bool is_forwarded);
   void add_secured_stream(uint32_t worker_index, bool is_forwarded, std::unique_ptr<Stream> stream);

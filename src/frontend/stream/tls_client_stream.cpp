@@ -150,7 +150,7 @@ bool TlsClientStream::is_resumed() const { return SSL_session_reused(engine_->ge
 Stream::Receipt TlsClientStream::read_bytes(std::span<char> destination) {
   size_t byte_count = plaintext_.get_bytes().copy(destination.data(), destination.size());
   if (byte_count > 0) consume_bytes(plaintext_, byte_count);
-  byte_count += decrypt_bytes(destination.subspan(byte_count));
+  byte_count += decrypt_bytes(destination.subspan(byte_count), /*keeps_timestamp=*/true);
   if (byte_count > 0) return {static_cast<ssize_t>(byte_count), wall_time_, is_truncated_};
   errno = EAGAIN;
   return {.byte_count = has_ended_ ? 0 : -1};
@@ -161,18 +161,19 @@ size_t TlsClientStream::count_readable_bytes(size_t max_bytes) {
   if (plaintext_.size() >= max_bytes) return plaintext_.size();
   const size_t missing_bytes = max_bytes - plaintext_.size();
   char* const tail = plaintext_.reserve_tail(missing_bytes);
-  plaintext_.commit_tail(tail + decrypt_bytes({tail, missing_bytes}));
+  plaintext_.commit_tail(tail + decrypt_bytes({tail, missing_bytes}, /*keeps_timestamp=*/false));
   consume_bytes(plaintext_, 0);
   return plaintext_.size();
 }
 
-size_t TlsClientStream::decrypt_bytes(std::span<char> destination) {
+size_t TlsClientStream::decrypt_bytes(std::span<char> destination, bool keeps_timestamp) {
   ByteBuffer& thread_input = get_thread_input();
   ByteBuffer* input = &ciphertext_;
   size_t total_bytes = 0;
   size_t record_count = 0;
   size_t empty_record_count = 0;
   bool is_exhausted = false;
+  is_truncated_ = false;
   while (total_bytes < destination.size() && !has_ended_ && record_count < kMaxRecordsPerRead) {
     if (measure_record(input->get_bytes()) > 0 || SSL_pending(engine_->get_connection()) > 0) {
       const size_t byte_count = read_record(*input, destination.subspan(total_bytes));
@@ -183,6 +184,9 @@ size_t TlsClientStream::decrypt_bytes(std::span<char> destination) {
     }
     // Without any plaintext, the caller would not look for the end of the stream behind these bytes.
     if (is_exhausted && total_bytes > 0) break;
+    // The first receive opens the window, so the timestamp of a second one would hide how old its bytes are.
+    is_truncated_ = keeps_timestamp && input == &thread_input && total_bytes > 0;
+    if (is_truncated_) break;
     if (std::exchange(input, &thread_input) == &ciphertext_ && !ciphertext_.empty()) {
       thread_input.append(ciphertext_.get_bytes());
       ciphertext_.clear();
@@ -192,7 +196,7 @@ size_t TlsClientStream::decrypt_bytes(std::span<char> destination) {
         !receive_ciphertext(*input, std::clamp(destination.size() - total_bytes, 4 * kKiB, kMaxReceiveBytes));
     if (input->size() == previous_bytes) break;
   }
-  is_truncated_ = record_count == kMaxRecordsPerRead;
+  is_truncated_ |= record_count == kMaxRecordsPerRead;
   if (!thread_input.empty()) ciphertext_.append(thread_input.get_bytes());
   thread_input.clear();
   consume_bytes(ciphertext_, 0);

@@ -51,8 +51,9 @@ class TlsClientStream final : public Stream {
   ssize_t send_parts(std::span<iovec> parts) override;
 
   Result<bool> process_handshake_records(std::string_view records);
-  // Stops short if the socket is exhausted, the stream has ended, or is_truncated_.
-  size_t decrypt_bytes(std::span<char> destination);
+  // Stops short if the socket is exhausted, the stream has ended, or is_truncated_. With
+  // `keeps_timestamp`, it receives no further bytes once it has plaintext from the socket.
+  size_t decrypt_bytes(std::span<char> destination, bool keeps_timestamp);
   // Returns false if the socket is exhausted.
   bool receive_ciphertext(ByteBuffer& input, size_t max_bytes);
   // Decrypts from the next record, or from the rest of the previous one.
@@ -68,7 +69,7 @@ class TlsClientStream final : public Stream {
   size_t handshake_input_bytes_ = 0;
   bool is_open_ = false;  // From the end of the handshake until an error.
   bool has_ended_ = false;
-  bool is_truncated_ = false;          // The last decrypt_bytes has reached its limit of records.
+  bool is_truncated_ = false;          // The last decrypt_bytes has stopped at one of its limits.
   std::optional<Duration> wall_time_;  // Of the last read from the socket.
   ByteBuffer ciphertext_;
   ByteBuffer plaintext_;

@@ -174,6 +174,24 @@ def test_write_that_joins_requests_behind_a_lender_wait_keeps_its_value(fleet):
     assert all(keeps_later_value() for _ in range(3))
 
 
+def test_half_closed_retry_behind_an_earlier_remote_read_follows_a_closed_write(fleet):
+    tenant, borrowed_keys = start_borrower(fleet)
+    reader = TextConnection(tenant.endpoint)
+    for _ in range(3):
+        with delay_nagle_client(tenant, borrowed_keys) as retry:
+            client = TextConnection(tenant.endpoint)
+            assert client.send_request(b"mn\r\n") == b"MN"
+            tenant.server.pause()
+            client.send_bytes(format_store(b"key", b"old"))
+            client.close()
+            retry.send_bytes(format_store(b"key", b"new", b" noreply"))
+            retry.socket.shutdown(socket.SHUT_WR)
+            tenant.server.send_signal(signal.SIGCONT)
+            assert retry.read_line() == b""
+        wait_for_closes(reader)
+        assert reader.get_value(b"key") == b"new"
+
+
 @pytest.mark.parametrize("closes_before_retry", [True, False])
 def test_write_to_a_paused_server_does_not_overwrite_its_retry(server, closes_before_retry):
     endpoint = server.get_endpoint("shop")
@@ -322,8 +340,6 @@ def test_retry_follows_a_pipeline_that_a_window_holds_back(request, server, key_
         assert [key for key in keys if retry.get_value(key) != b"new"] == []
 
 
-@pytest.mark.xfail(reason="the kernel dates a connection's input by its last packet",
-                   raises=AssertionError, strict=True)
 def test_closed_write_follows_an_earlier_one_of_an_open_connection_in_a_pause(server):
     endpoint = server.get_endpoint("shop")
     earlier, later = TextConnection(endpoint), TextConnection(endpoint)

@@ -151,7 +151,7 @@ TEST_F(AbandonedWriteTest, DeleteWaitsAtMostASecondForTheBacklogOfAnOpenLoader) 
 // Expected to fail: writes of open connections that arrive within 5 ms of each other do not wait.
 TEST_F(AbandonedWriteTest, RetryWithinAMillisecondFollowsADelayedWrite) {
   late_.append_input("ms k 1\r\n1\r\n");
-  late_.register_writes({{.arrival_time = harness_.get_time()}});
+  late_.register_writes({.arrival_time = harness_.get_time()});
   harness_.advance_time(milliseconds(1));
   current_.send_request("ms k 1\r\n2\r\n");
   finish_requests(late_);
@@ -283,10 +283,9 @@ class ClosedConnectionsTest : public AbandonedWriteTest {
     SessionClient second(&current_);
     current_.send_request("ms k 1 E7\r\n0\r\n");
     WriteSequencer::Registration registration{
-        {.rank = {.sequence = current_.get_tenant().pending_writes.take_sequence(), .accept_index = 2},
-         .has_peer_closed = true,
-         .is_unordered = follows_long_pause},
-        /*is_overdue=*/true};
+        .rank = {.sequence = current_.get_tenant().pending_writes.take_sequence(), .accept_index = 2},
+        .has_peer_closed = true,
+        .is_unordered = follows_long_pause};
     second.append_input(second_requests);
     second.register_writes(registration);
     registration.rank.accept_index = 1;

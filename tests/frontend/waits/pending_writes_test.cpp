@@ -54,6 +54,22 @@ TEST(PendingWritesTest, WritesRegisteredAfterTheStartOfTheirRoundPrecedeTheirRet
   EXPECT_EQ(table.size(), 2);
 }
 
+// The abandoned write gets a turn while its round is on the way to its worker.
+TEST(PendingWritesTest, SetThatItsRoundHasNotReachedSupersedesNoRetry) {
+  PendingWrites table;
+  bool is_woken = false;
+  PendingWrites::Client abandoned(table, [&] { is_woken = true; });
+  PendingWrites::Client retry(table, [] {});
+  const uint64_t sequence = table.take_sequence();
+  retry.add_writes({{{7, 0, true, true}}},
+                   {.rank = {sequence, false, kStartTime + milliseconds(1)}, .has_peer_closed = true});
+  ASSERT_EQ(abandoned.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kWait);
+  abandoned.add_writes({{{7, 0, true, true}}},
+                       {.rank = {sequence, false, kStartTime}, .has_peer_closed = true});
+  EXPECT_TRUE(is_woken);
+  EXPECT_EQ(abandoned.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kExecute);
+}
+
 // A search through all writes of the key would take quadratic time, and new writers would refill the queue.
 TEST(PendingWritesTest, WritersOfAHotKeyAdvanceInAWindowAndWakeOnce) {
   constexpr size_t kClientCount = 1000;
@@ -237,9 +253,9 @@ TEST(PauseDetectorTest, TicksAndReadsBothShowThatTheProcessRuns) {
   EXPECT_EQ(detector.get_pause_time(), kStartTime);
   detector.record_read(kStartTime + milliseconds(37));
   EXPECT_EQ(detector.get_pause_time(), kStartTime + milliseconds(37));
-  EXPECT_EQ(detector.get_long_pause_time(), kStartTime);
+  EXPECT_EQ(detector.get_long_pause().end_time, kStartTime);
   detector.record_tick(kStartTime + milliseconds(87));
-  EXPECT_EQ(detector.get_long_pause_time(), kStartTime + milliseconds(87));
+  EXPECT_EQ(detector.get_long_pause().get_delay(kStartTime), milliseconds(50));
 }
 
 TEST(PauseDetectorTest, TimerStopsOnAnIdleServerAndTheNextReadFindsAPause) {
@@ -253,6 +269,11 @@ TEST(PauseDetectorTest, TimerStopsOnAnIdleServerAndTheNextReadFindsAPause) {
   detector.record_read(now += std::chrono::minutes(1));
   EXPECT_EQ(start_count, 2);
   EXPECT_EQ(detector.get_pause_time(), now);
+  // Only input that has arrived in the idle interval, and has not ended it, shows that the process was
+  // stopped.
+  for (const Duration age : {milliseconds(0), milliseconds(70)})
+    EXPECT_EQ(detector.get_long_pause().get_delay(now - age), age);
+  EXPECT_EQ(detector.get_long_pause().get_delay(kStartTime), Duration::zero());
 }
 
 class CloseMonitorTest : public testing::Test {
@@ -319,15 +340,25 @@ TEST_F(CloseMonitorTest, RequestsShareARoundThatHasNotStarted) {
   EXPECT_EQ(std::pair(request_count_, wake_count), std::pair(2, 1));
 }
 
+TEST_F(CloseMonitorTest, HoldIsAPauseOfItsTenantOnly) {
+  const CloseMonitor neighbor(pauses_, [] {});
+  monitor_.record_hold(kStartTime, kStartTime + milliseconds(60));
+  EXPECT_TRUE(monitor_.needs_round(-1));
+  EXPECT_FALSE(neighbor.needs_round(-1));
+  EXPECT_TRUE(monitor_.start_round(1, kStartTime)->follows_pause);
+  EXPECT_FALSE(monitor_.needs_round(-1));
+}
+
 TEST_F(CloseMonitorTest, PauseDuringARoundNeedsAnother) {
   pauses_.record_read(kStartTime);
   auto round = monitor_.start_round(1, kStartTime);
-  EXPECT_TRUE(round->follows_long_pause);
+  EXPECT_TRUE(round->follows_pause);
   pauses_.record_read(kStartTime + milliseconds(20));
   round.reset();
   EXPECT_TRUE(monitor_.needs_round(-1));
   round = monitor_.start_round(2, kStartTime);
-  EXPECT_EQ(std::pair(round->follows_pause, round->follows_long_pause), std::pair(true, false));
+  EXPECT_TRUE(round->follows_pause);
+  EXPECT_EQ(round->pauses[0].end_time, kStartTime);
   round.reset();
   EXPECT_FALSE(monitor_.needs_round(-1));
 }
