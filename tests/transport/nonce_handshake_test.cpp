@@ -73,6 +73,12 @@ TEST(NonceHandshakeTest, NeedsOneCommonKey) {
   EXPECT_EQ(refused.frames.size(), 1);
 }
 
+TEST(NonceHandshakeTest, PrefersThePrimaryKeyOfTheClient) {
+  const Handshake handshake({"new", "old"}, {"old", "new"});
+  ASSERT_TRUE(handshake.client);
+  EXPECT_EQ(handshake.client->session->get_cluster_key(), "new");
+}
+
 TEST(NonceHandshakeTest, AnyChangedByteFailsIt) {
   const std::vector<std::string> frames = Handshake({"key"}, {"key"}).frames;
   ASSERT_EQ(frames.size(), 3);

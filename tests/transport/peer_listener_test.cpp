@@ -1,4 +1,4 @@
-// The order in which a server answers a backlog of handshakes.
+// Which handshake a peer connection uses, and the order in which a server answers a backlog of them.
 #include <gtest/gtest.h>
 
 #include "transport/peer/peer_listener.h"
@@ -64,6 +64,46 @@ TEST_F(PeerListenerTest, OtherEventsDoNotWaitForTheBacklog) {
   asio::post(context_, [&] { has_run = true; });
   while (!has_run) context_.run_one();
   EXPECT_LE(count_answers(), 3);
+}
+
+// Connects `channel` to a server that closes the first `rejected_count` connections. Returns both sides'
+// sessions.
+std::vector<PeerSession> connect_channel(Channel channel, int rejected_count = 0) {
+  const ClusterKeys keys({"key"});
+  AddressResolver resolver(asio::ip::udp::v4());
+  const PeerConnector connector({.incarnation = 1}, keys, resolver);
+  HandshakeQueue queue;
+  asio::io_context context;
+  asio::ip::tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  std::vector<PeerSession> sessions;
+  const auto add_session = [&](const std::exception_ptr&, const std::optional<PeerSession>& session) {
+    if (session) sessions.push_back(*session);
+  };
+  const std::array sockets{std::make_shared<TcpSocket>(context), std::make_shared<TcpSocket>(context)};
+  const std::function<void(const ErrorCode&, TcpSocket)> on_accept = [&](const ErrorCode&, TcpSocket socket) {
+    if (rejected_count-- > 0) return acceptor.async_accept(on_accept);
+    *sockets[1] = std::move(socket);
+    asio::co_spawn(context, connector.accept_peer(sockets[1], queue), add_session);
+  };
+  acceptor.async_accept(on_accept);
+  asio::co_spawn(context,
+                 connector.connect_peer(sockets[0], format_endpoint(acceptor.local_endpoint()), channel, 1),
+                 add_session);
+  context.run_for(2 * kConnectTimeout);
+  EXPECT_TRUE(sessions.size() == 2 && sessions[0].export_sending_key() == sessions[1].export_receiving_key());
+  return sessions;
+}
+
+TEST(PeerConnectorTest, OnlyPageConnectionsOmitTheKeyExchange) {
+  for (const Channel channel :
+       {Channel::kItemReads, Channel::kPageTransfers, Channel::kControl, Channel::kMove}) {
+    for (const PeerSession& session : connect_channel(channel))
+      EXPECT_EQ(session.tls == nullptr, is_page_channel(channel));
+  }
+}
+
+TEST(PeerConnectorTest, PageConnectionUsesTlsIfItsNonceHandshakeIsRejected) {
+  for (const PeerSession& session : connect_channel(Channel::kItemReads, 1)) EXPECT_NE(session.tls, nullptr);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 //   header     Wire16 size of the entries, the entries encrypted with AES-256-GCM, the tag
 //   payloads   of the entries in their order, as they are
 //
-// The key is exported from the TLS handshake, and differs between the directions and between connections. The
+// The key is exported from the handshake, and differs between the directions and between connections. The
 // nonce counts the batches. So a header that was altered, replayed, reordered, reflected or taken from
 // another connection fails verification, as does the next one after an inserted or removed byte.
 //

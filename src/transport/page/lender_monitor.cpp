@@ -43,8 +43,8 @@ asio::awaitable<bool> receive_probe_reply(TcpSocket& socket, BatchHeaderDecoder&
 struct LenderMonitor::Probes {
   explicit Probes(asio::io_context& context) : timer(context) {}
 
-  // A key exchange costs both servers milliseconds, and their overload looks like a failure. So a lender gets
-  // one at a time, unless that one has probably lost a segment: TCP repeats one, or it is late while
+  // Handshakes take the control threads of both servers, whose overload looks like a failure. So a lender
+  // gets one at a time, unless that one has probably lost a segment: TCP repeats one, or it is late while
   // mutations wait.
   bool can_start_handshake(Duration usual_duration) const {
     if (!handshake_socket || !is_connected(*handshake_socket)) return true;
@@ -197,8 +197,8 @@ asio::awaitable<bool> LenderMonitor::probe_lender(std::shared_ptr<Lender> lender
 
   // Empty reads, which need no lease. A lender that is slower than the read timeout stays suspect, and gets
   // the next read on the same connection, since another handshake would slow it further.
-  BatchHeaderEncoder encoder(session->tls->export_sending_key());
-  BatchHeaderDecoder decoder(session->tls->export_receiving_key());
+  BatchHeaderEncoder encoder(session->export_sending_key());
+  BatchHeaderDecoder decoder(session->export_receiving_key());
   for (bool has_answered = true; has_answered;) {
     std::string request;
     encoder.append_header(get_frame_bytes(PageOperation{}), request);

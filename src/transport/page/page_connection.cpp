@@ -100,7 +100,7 @@ asio::awaitable<void> PageConnection::connect_socket(std::shared_ptr<PageConnect
       next_socket_, lender_->get_address(), channel_, lender_->get_incarnation(), kMaxOutageWait);
   if (is_closed()) co_return;
   if (session) {
-    next_session_ = std::make_unique<Session>(*session->tls, primary_key);
+    next_session_ = std::make_unique<Session>(*session, primary_key);
     if (!is_open()) switch_socket();
     check_keys();
   } else {

@@ -71,11 +71,11 @@ class PageConnection : public std::enable_shared_from_this<PageConnection> {
 
   // What a successful handshake yields.
   struct Session {
-    Session(const TlsStream& tls, std::string initial_primary_key)
-        : cluster_key(tls.get_cluster_key()),
+    Session(const PeerSession& peer, std::string initial_primary_key)
+        : cluster_key(peer.get_cluster_key()),
           primary_key(std::move(initial_primary_key)),
-          encoder(tls.export_sending_key()),
-          reader(tls.export_receiving_key()) {}
+          encoder(peer.export_sending_key()),
+          reader(peer.export_receiving_key()) {}
 
     std::string cluster_key;
     std::string primary_key;  // When the handshake was started.

@@ -46,16 +46,16 @@ void PageServer::add_connection(TcpSocket socket, const PeerSession& session) {
 
 asio::awaitable<void> PageServer::serve_until_key_removal(std::shared_ptr<TcpSocket> socket,
                                                           PeerSession session) {
-  const auto observer = std::make_shared<const ClusterKeys::Observer>(
-      [this, key = session.tls->get_cluster_key(), executor = socket->get_executor(),
-       weak_socket = std::weak_ptr(socket)] {
-        if (keys_.contains_key(key)) return;
-        asio::post(executor, [weak_socket] {
-          if (const auto revoked = weak_socket.lock()) abort_socket(*revoked);
-        });
-      });
+  const auto observer = std::make_shared<const ClusterKeys::Observer>([this, key = session.get_cluster_key(),
+                                                                       executor = socket->get_executor(),
+                                                                       weak_socket = std::weak_ptr(socket)] {
+    if (keys_.contains_key(key)) return;
+    asio::post(executor, [weak_socket] {
+      if (const auto revoked = weak_socket.lock()) abort_socket(*revoked);
+    });
+  });
   keys_.add_observer(observer);
-  if (keys_.contains_key(session.tls->get_cluster_key())) co_await serve_connection(socket, session);
+  if (keys_.contains_key(session.get_cluster_key())) co_await serve_connection(socket, session);
 }
 
 asio::awaitable<void> PageServer::serve_connection(std::shared_ptr<TcpSocket> shared_socket,
@@ -64,8 +64,8 @@ asio::awaitable<void> PageServer::serve_connection(std::shared_ptr<TcpSocket> sh
   enable_arrival_times(socket);
   // Shared by the thread's connections, so an idle one holds no buffer. Not valid across a suspension.
   static thread_local std::vector<char> buffer(kReplyBufferBytes);
-  PageRequestProcessor processor(fence_, session.peer_incarnation, session.tls->export_receiving_key(),
-                                 session.tls->export_sending_key());
+  PageRequestProcessor processor(fence_, session.peer_incarnation, session.export_receiving_key(),
+                                 session.export_sending_key());
   for (int receive_count = kMaxReceivesPerTurn;;) {
     if (receive_count == kMaxReceivesPerTurn) {
       const auto [wait_error] = co_await socket.async_wait(TcpSocket::wait_read, kAwait);

@@ -1,4 +1,4 @@
-// The first two frames of each peer connection, inside TLS:
+// The first two frames of each peer connection, inside TLS or in those of nonce_handshake.h:
 //
 //   client -> server   Hello     versions, channel, page size, both incarnations
 //   server -> client   Welcome   versions, page size, incarnation
@@ -15,6 +15,10 @@
 namespace memtide {
 
 enum class Channel : uint8_t { kControl = 1, kItemReads, kPageTransfers, kMove, kForwarding, kPlacement };
+
+constexpr bool is_page_channel(Channel channel) {
+  return channel == Channel::kItemReads || channel == Channel::kPageTransfers;
+}
 
 // One server, as a handshake presents it.
 struct PeerIdentity {

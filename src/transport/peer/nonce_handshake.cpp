@@ -9,25 +9,6 @@
 namespace memtide {
 namespace {
 
-using Nonce = std::array<Wire64, 2>;
-
-struct NonceHello {
-  struct Body {
-    char type = kNonceHelloType;
-    Nonce nonce;
-    Hello hello;
-  } body;
-  MacSet macs{};
-};
-
-struct NonceWelcome {
-  struct Body {
-    Nonce nonce;
-    Welcome welcome;
-  } body;
-  Mac mac{};
-};
-
 // None is a prefix of another, and what follows each has a fixed length.
 constexpr std::string_view kHelloLabel = "memtide nonce hello";
 constexpr std::string_view kWelcomeLabel = "memtide nonce welcome";
@@ -35,19 +16,19 @@ constexpr std::string_view kConfirmationLabel = "memtide nonce confirmation";
 constexpr std::string_view kCipherLabel = "memtide nonce cipher";
 constexpr std::string_view kExportLabel = "memtide nonce export";
 
-Nonce generate_nonce() { return {generate_secret(), generate_secret()}; }
+HandshakeNonce generate_nonce() { return {generate_secret(), generate_secret()}; }
 
 std::string make_transcript(const NonceHello& hello, const NonceWelcome& welcome) {
   return std::string(get_frame_bytes(hello.body)).append(get_frame_bytes(welcome.body));
 }
 
-// Returns the first of `keys` that has produced one of `macs`.
+// Returns the one of `keys` that has produced the earliest of `macs`. A client's primary key is the last to
+// be removed.
 std::optional<std::string> find_key(const std::vector<std::string>& keys, std::span<const Mac> macs,
                                     MacInput input) {
-  for (const std::string& key : keys) {
-    const Mac expected = compute_mac(key, input);
-    for (const Mac& mac : macs) {
-      if (CRYPTO_memcmp(mac.data(), expected.data(), mac.size()) == 0) return key;
+  for (const Mac& mac : macs) {
+    for (const std::string& key : keys) {
+      if (CRYPTO_memcmp(mac.data(), compute_mac(key, input).data(), mac.size()) == 0) return key;
     }
   }
   return std::nullopt;
@@ -108,6 +89,14 @@ std::optional<std::string> NonceSession::decrypt_message(std::string_view cipher
   return plaintext;
 }
 
+std::shared_ptr<NonceSession> open_client_session(const ClusterKeys& keys, const NonceHello& hello,
+                                                  const NonceWelcome& welcome) {
+  const std::string transcript = make_transcript(hello, welcome);
+  const std::optional<std::string> key =
+      find_key(keys.get_keys(), {&welcome.mac, 1}, {kWelcomeLabel, transcript});
+  return key ? std::make_shared<NonceSession>(*key, transcript, /*is_server=*/false) : nullptr;
+}
+
 asio::awaitable<std::optional<NonceHandshake>> start_nonce_handshake(TcpSocket& socket,
                                                                      const ClusterKeys& keys, Hello hello) {
   NonceHello first{.body = {.nonce = generate_nonce(), .hello = hello}};
@@ -115,15 +104,13 @@ asio::awaitable<std::optional<NonceHandshake>> start_nonce_handshake(TcpSocket& 
   co_await send_frame(socket, first);
   const std::optional<NonceWelcome> second = co_await receive_frame<NonceWelcome>(socket);
   if (!second) co_return std::nullopt;
-  const std::string transcript = make_transcript(first, *second);
-  const std::optional<std::string> key =
-      find_key(keys.get_keys(), {&second->mac, 1}, {kWelcomeLabel, transcript});
-  if (!key) co_return std::nullopt;
-  const Mac confirmation = compute_mac(*key, {kConfirmationLabel, transcript});
+  const std::shared_ptr<NonceSession> session = open_client_session(keys, first, *second);
+  if (!session) co_return std::nullopt;
+  const Mac confirmation =
+      compute_mac(session->get_cluster_key(), {kConfirmationLabel, make_transcript(first, *second)});
   const bool is_sent = co_await send_frame(socket, confirmation);
   if (!is_sent) co_return std::nullopt;
-  co_return NonceHandshake{hello, second->body.welcome,
-                           std::make_shared<NonceSession>(*key, transcript, /*is_server=*/false)};
+  co_return NonceHandshake{hello, second->body.welcome, session};
 }
 
 asio::awaitable<std::optional<NonceHandshake>> answer_nonce_handshake(TcpSocket& socket,

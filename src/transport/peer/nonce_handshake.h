@@ -22,6 +22,25 @@ namespace memtide {
 // No TLS record starts with it.
 inline constexpr char kNonceHelloType = 'N';
 
+using HandshakeNonce = std::array<Wire64, 2>;
+
+struct NonceHello {
+  struct Body {
+    char type = kNonceHelloType;
+    HandshakeNonce nonce;
+    Hello hello;
+  } body;
+  MacSet macs{};
+};
+
+struct NonceWelcome {
+  struct Body {
+    HandshakeNonce nonce;
+    Welcome welcome;
+  } body;
+  Mac mac{};
+};
+
 // Encrypts the messages that follow the handshake, each direction in its order. Not thread-safe.
 class NonceSession {
  public:
@@ -55,6 +74,10 @@ struct NonceHandshake {
   Welcome welcome;
   std::shared_ptr<NonceSession> session;
 };
+
+// Returns null unless one of `keys` has authenticated `welcome` as the answer to `hello`.
+std::shared_ptr<NonceSession> open_client_session(const ClusterKeys& keys, const NonceHello& hello,
+                                                  const NonceWelcome& welcome);
 
 // The two sides, on a connected socket. They fail if it is closed, or if the peer has none of `keys`.
 asio::awaitable<std::optional<NonceHandshake>> start_nonce_handshake(TcpSocket& socket,

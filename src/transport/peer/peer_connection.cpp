@@ -122,11 +122,13 @@ asio::awaitable<ErrorCode> connect_socket(std::shared_ptr<TcpSocket> socket, asi
 std::optional<PeerSession> finish_nonce_handshake(const std::string& address,
                                                   const std::optional<NonceHandshake>& handshake,
                                                   bool is_server) {
-  if (!handshake || handshake->hello.channel != Channel::kForwarding) return std::nullopt;
+  if (!handshake) return std::nullopt;
+  const Channel channel = handshake->hello.channel;
+  if (channel != Channel::kForwarding && !is_page_channel(channel)) return std::nullopt;
   if (const Result<> compatible = check_compatible(handshake->hello, handshake->welcome); !compatible)
     return log_refusal(address, compatible.error());
   const PeerIdentity& peer = is_server ? handshake->hello.client : handshake->welcome;
-  return PeerSession{Channel::kForwarding, peer.incarnation, nullptr, handshake->session};
+  return PeerSession{channel, peer.incarnation, nullptr, handshake->session};
 }
 
 }  // namespace
@@ -141,7 +143,13 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(
   const asio::ip::tcp::endpoint endpoint(resolved->front().address(), resolved->front().port());
   const Hello hello{.client = identity_, .channel = channel, .server_incarnation = incarnation};
   const std::vector<std::string> keys = keys_.get_keys();
-  for (size_t index = 0;; ++index) {
+  const auto record_welcome = [&](const Welcome& welcome, TimePoint start_time) {
+    record_handshake_duration(Clock::now() - start_time);
+    if (failure != nullptr && welcome.incarnation != incarnation)
+      *failure = ConnectFailure::kOtherIncarnation;
+  };
+  bool uses_nonces = is_page_channel(channel);
+  for (size_t index = 0;; abort_socket(*socket)) {
     const ErrorCode error = co_await connect_socket(socket, endpoint, redundancy_duration);
     if (error) {
       resolver_.report_failure(address, resolved->front());
@@ -153,28 +161,32 @@ asio::awaitable<std::optional<PeerSession>> PeerConnector::connect_peer(
       co_return log_unreachable(address, error);
     }
 
-    if (index == 0 && can_start_handshake && !can_start_handshake()) {
+    if (can_start_handshake && !std::exchange(can_start_handshake, nullptr)()) {
       abort_socket(*socket);
       co_return std::nullopt;
     }
 
     const TimePoint start_time = Clock::now();
+    if (std::exchange(uses_nonces, false)) {
+      const std::optional<NonceHandshake> handshake = co_await start_nonce_handshake(*socket, keys_, hello);
+      if (!handshake && socket->is_open()) continue;
+      if (!handshake) co_return log_unreachable(address, asio::error::operation_aborted);
+      record_welcome(handshake->welcome, start_time);
+      co_return finish_nonce_handshake(address, handshake, /*is_server=*/false);
+    }
     const auto tls = std::make_shared<TlsStream>(keys[index], index + 1 < keys.size());
     HandshakeExchange exchange(*socket, *tls);
     co_await exchange.establish_tls();
     co_await exchange.send_frame(std::string(get_frame_bytes(hello)));
     const std::optional<Welcome> welcome = co_await exchange.receive_frame<Welcome>();
     if (welcome) {
-      const Duration duration = Clock::now() - start_time;
-      handshake_duration_ = std::min(duration, latest_handshake_duration_.exchange(duration));
-      if (failure != nullptr && welcome->incarnation != incarnation)
-        *failure = ConnectFailure::kOtherIncarnation;
+      record_welcome(*welcome, start_time);
       if (const Result<> compatible = check_compatible(hello, *welcome); !compatible)
         co_return log_refusal(address, compatible.error());
       co_return PeerSession{channel, welcome->incarnation, tls};
     }
     if (!tls->has_next_key() || !socket->is_open()) co_return log_failure(address, exchange);
-    abort_socket(*socket);
+    ++index;
   }
 }
 

@@ -24,10 +24,20 @@ inline constexpr size_t kMaxReceiveBytes = 128 * kKiB;
 
 // The result of a successful handshake.
 struct PeerSession {
+  const std::string& get_cluster_key() const {
+    return tls ? tls->get_cluster_key() : nonces->get_cluster_key();
+  }
+  AesGcm::Key export_sending_key() const {
+    return tls ? tls->export_sending_key() : nonces->export_sending_key();
+  }
+  AesGcm::Key export_receiving_key() const {
+    return tls ? tls->export_receiving_key() : nonces->export_receiving_key();
+  }
+
   Channel channel = Channel::kControl;
   Incarnation peer_incarnation = 0;
   std::shared_ptr<TlsStream> tls;
-  std::shared_ptr<NonceSession> nonces;  // In place of `tls`, and only on Channel::kForwarding.
+  std::shared_ptr<NonceSession> nonces;  // In place of `tls`, on a page or forwarding channel.
 };
 
 enum class ConnectFailure : uint8_t { kOther, kRefused, kOtherIncarnation, kNoLocalDescriptor };
@@ -40,7 +50,8 @@ class PeerConnector {
 
   // Connects `socket`, on whose loop this runs. `incarnation` 0 accepts any server. Logs a failure.
   // See connect_redundantly for `redundancy_duration`. Sets `failure` if the cause is not kOther.
-  // It gives up without a key exchange if `can_start_handshake` returns false once TCP has connected.
+  // A page channel uses TLS only if the server rejects the nonce handshake, as release 0.4.0 does.
+  // It gives up without a handshake if `can_start_handshake` returns false once TCP has connected.
   asio::awaitable<std::optional<PeerSession>> connect_peer(
       std::shared_ptr<TcpSocket> socket, std::string address, Channel channel, Incarnation incarnation,
       Duration redundancy_duration = {}, ConnectFailure* failure = nullptr,
@@ -59,6 +70,10 @@ class PeerConnector {
   Duration get_handshake_duration() const { return handshake_duration_; }
 
  private:
+  void record_handshake_duration(Duration duration) const {
+    handshake_duration_ = std::min(duration, latest_handshake_duration_.exchange(duration));
+  }
+
   const PeerIdentity identity_;
   const ClusterKeys& keys_;
   AddressResolver& resolver_;

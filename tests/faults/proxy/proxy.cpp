@@ -10,7 +10,7 @@
 #include "tools/history/value_codec.h"
 #include "transport/page/batch_codec.h"
 #include "transport/page/page_frames.h"
-#include "transport/peer/handshake.h"
+#include "transport/peer/nonce_handshake.h"
 
 namespace memtide::fault_proxy {
 namespace {
@@ -51,6 +51,14 @@ uint64_t corrupt_values(std::span<char> bytes, double probability, std::minstd_r
     ++count;
   }
   return count;
+}
+
+template <typename Frame>
+std::optional<Frame> receive_frame(const Socket& socket) {
+  std::array<char, sizeof(Frame)> bytes{};
+  const bool is_complete =
+      recv(socket.get_descriptor(), bytes.data(), bytes.size(), MSG_WAITALL) == std::ssize(bytes);
+  return is_complete ? std::optional(load_frame<Frame>(bytes)) : std::nullopt;
 }
 
 }  // namespace
@@ -131,10 +139,14 @@ bool Proxy::TlsSocket::send_all(std::string_view plaintext) {
 void Proxy::serve_connection(Socket client_socket, int server_index) {
   client_socket.disable_nagle();
   if (routes_[server_index].is_transparent) return pass_connection(client_socket, server_index);
+  char type = 0;
+  if (recv(client_socket.get_descriptor(), &type, 1, MSG_PEEK) == 1 && type == kNonceHelloType)
+    return serve_page_connection(std::move(client_socket), server_index);
   auto client = std::make_unique<TlsSocket>(std::move(client_socket), keys_);
   const std::string first_frame = client->receive_some();
   if (first_frame.size() != sizeof(Hello)) return;
   const auto hello = load_frame<Hello>(first_frame);
+  if (is_page_channel(hello.channel)) return;  // The server has rejected its nonce handshake.
   Result<Socket> server_socket = Socket::connect_tcp({"127.0.0.1", routes_[server_index].server_port}, {});
   const auto make_server = [&](Socket& socket) {
     return std::make_unique<TlsSocket>(std::move(socket), client->get_cluster_key(), true);
@@ -145,15 +157,52 @@ void Proxy::serve_connection(Socket client_socket, int server_index) {
     return;
   }
   const auto connection =
-      std::make_shared<Connection>(std::move(client), std::move(server), hello.client.incarnation,
-                                   server_index, hello.channel != Channel::kControl);
-  {
-    const std::scoped_lock guard(mutex_);
-    std::erase_if(connections_, [](const std::weak_ptr<Connection>& entry) { return entry.expired(); });
-    connections_.push_back(connection);
-  }
+      add_connection(std::move(client), std::move(server), hello.client.incarnation, server_index);
   const std::jthread replies([&] { forward_stream(*connection, /*is_toward_server=*/false, {}); });
   forward_stream(*connection, /*is_toward_server=*/true, first_frame);
+}
+
+std::shared_ptr<Proxy::Connection> Proxy::add_connection(std::unique_ptr<TlsSocket> client,
+                                                         std::unique_ptr<TlsSocket> server,
+                                                         Incarnation client_incarnation, int server_index) {
+  auto connection =
+      std::make_shared<Connection>(std::move(client), std::move(server), client_incarnation, server_index);
+  const std::scoped_lock guard(mutex_);
+  std::erase_if(connections_, [](const std::weak_ptr<Connection>& entry) { return entry.expired(); });
+  connections_.push_back(connection);
+  return connection;
+}
+
+// The three frames of the handshake pass unchanged.
+void Proxy::serve_page_connection(Socket client_socket, int server_index) {
+  const std::optional<NonceHello> hello = receive_frame<NonceHello>(client_socket);
+  if (!hello || !is_page_channel(hello->body.hello.channel)) return;
+  const Incarnation incarnation = hello->body.hello.client.incarnation;
+  Result<Socket> server_socket = Socket::connect_tcp({"127.0.0.1", routes_[server_index].server_port}, {});
+  if (!server_socket) {
+    links_.wait_until_unblocked({server_index, links_.find_server(incarnation)});
+    return;
+  }
+  const auto connection = add_connection(std::make_unique<TlsSocket>(std::move(client_socket), keys_),
+                                         std::make_unique<TlsSocket>(std::move(*server_socket), keys_),
+                                         incarnation, server_index);
+  const Socket& client = connection->client->get_socket();
+  const Socket& server = connection->server->get_socket();
+  const auto pass_frame = [&](const auto& frame, bool is_toward_server) {
+    return wait_for_link(*connection, is_toward_server, {}) && frame &&
+           (is_toward_server ? server : client).send_all(get_frame_bytes(*frame));
+  };
+  if (!pass_frame(hello, /*is_toward_server=*/true)) return;
+  const std::optional<NonceWelcome> welcome = receive_frame<NonceWelcome>(server);
+  if (!pass_frame(welcome, /*is_toward_server=*/false) || !welcome) return;
+  const std::shared_ptr<NonceSession> session = open_client_session(keys_, *hello, *welcome);
+  // The first requests follow the confirmation at once, so the link delays them together.
+  const std::optional<Mac> confirmation = receive_frame<Mac>(client);
+  if (!session || !confirmation || !server.send_all(get_frame_bytes(*confirmation))) return;
+  const std::jthread replies([&] {
+    forward_batches<PageReply>(*connection, /*is_toward_server=*/false, session->export_receiving_key());
+  });
+  forward_batches<PageOperation>(*connection, /*is_toward_server=*/true, session->export_sending_key());
 }
 
 void Proxy::pass_connection(const Socket& client, int server_index) {
@@ -194,21 +243,17 @@ void Proxy::forward_stream(Connection& connection, bool is_toward_server, std::s
     if (buffer.empty()) buffer = input.receive_some();
     if (!wait_for_link(connection, is_toward_server, buffer)) return;
     if (buffer.empty() || !output.send_all(buffer)) break;
-    if (!connection.carries_pages) continue;
-    // That was the Hello or the Welcome.
-    return is_toward_server ? forward_batches<PageOperation>(connection, true)
-                            : forward_batches<PageReply>(connection, false);
   }
   shutdown(output.get_socket().get_descriptor(), SHUT_RDWR);
 }
 
 // Each entry leaves in a batch of its own. Only payloads are corrupted.
 template <typename Entry>
-void Proxy::forward_batches(Connection& connection, bool is_toward_server) {
+void Proxy::forward_batches(Connection& connection, bool is_toward_server, const AesGcm::Key& key) {
   TlsSocket& input = is_toward_server ? *connection.client : *connection.server;
   TlsSocket& output = is_toward_server ? *connection.server : *connection.client;
-  BatchReader<Entry> reader(input.export_key(&TlsStream::export_receiving_key));
-  BatchHeaderEncoder encoder(output.export_key(&TlsStream::export_sending_key));
+  BatchReader<Entry> reader(key);
+  BatchHeaderEncoder encoder(key);
   std::minstd_rand random(static_cast<uint32_t>(connection.client_incarnation));
   std::vector<char> buffer(kBufferBytes);
   for (bool is_open = true; is_open;) {

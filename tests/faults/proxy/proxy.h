@@ -1,8 +1,9 @@
 // Forwards the peer traffic of servers on loopback. Each server advertises its port at the proxy.
 //
-// It terminates TLS and the page connections' batches on both sides, with the key that the client has used.
-// So it sees the plaintext. A connection's source is the incarnation in its Hello, and a datagram's is its
-// source port. The threads are detached, so a Proxy lives until the process exits. Thread-safe.
+// It terminates TLS on both sides, with the key that the client has used, and derives the keys of page
+// connections from their nonce handshakes. So it sees the plaintext. A connection's source is the incarnation
+// in its Hello, and a datagram's is its source port. The threads are detached, so a Proxy lives until the
+// process exits. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -45,10 +46,6 @@ class Proxy {
 
     const Socket& get_socket() const { return socket_; }
     const std::string& get_cluster_key() const { return tls_.get_cluster_key(); }
-    AesGcm::Key export_key(AesGcm::Key (TlsStream::*method)() const) {
-      const std::scoped_lock guard(mutex_);
-      return (tls_.*method)();
-    }
     // The client's half of the handshake. receive_some performs the server's.
     bool establish_tls();
     // Empty after the end of the stream or an error.
@@ -69,19 +66,22 @@ class Proxy {
     std::unique_ptr<TlsSocket> server;
     Incarnation client_incarnation = 0;
     int server_index = 0;
-    bool carries_pages = false;
     std::atomic<bool> is_reset = false;
   };
 
   void accept_connections(const Socket& listener, int server_index);
   void serve_connection(Socket client_socket, int server_index);
+  std::shared_ptr<Connection> add_connection(std::unique_ptr<TlsSocket> client,
+                                             std::unique_ptr<TlsSocket> server,
+                                             Incarnation client_incarnation, int server_index);
+  void serve_page_connection(Socket client_socket, int server_index);
   void pass_connection(const Socket& client, int server_index);
   void forward_stream(Connection& connection, bool is_toward_server, std::string buffer);
   // Delays `buffer`, and searches it for cleartext. Returns nullopt if the connection has been reset.
   std::optional<LinkFault> wait_for_link(const Connection& connection, bool is_toward_server,
                                          std::string_view buffer);
   template <typename Entry>
-  void forward_batches(Connection& connection, bool is_toward_server);
+  void forward_batches(Connection& connection, bool is_toward_server, const AesGcm::Key& key);
   void forward_datagrams(int server_index);
 
   std::vector<Route> routes_;
