@@ -217,7 +217,7 @@ MUTATIONS = [
              "return host_.add_items(std::move(replies.items), resume);",
              "host_.add_items(std::move(replies.items), [] {});", ["warming_test"]),
     Mutation("durable end of warming", "src/migration/warming/warmer.cpp",
-             "set_phase(Phase::kEnding);", "set_phase(Phase::kEnded);", ["warming_test"]),
+             "false;\n  set_phase(Phase::kEnding);", "false;\n  set_phase(Phase::kEnded);", ["warming_test"]),
     Mutation("append-only segments during a move", "src/cache/log/log.cpp", " || is_append_only_", "", ["move_test"]),
     Mutation("version check of a copied slot", "src/cache/manifest/slot_copier.cpp",
              "used.version.sequence != 0 && used.version == sent_slots_[get_image_slot(used.slot)].version",
