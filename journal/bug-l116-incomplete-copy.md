@@ -8,6 +8,8 @@ Found by independent testers (models), in three forms.
 | A raised `max_value_size` was ignored | The parser kept its limit, and the copy had ended | A reload updates the parser, and a higher limit restarts the copy |
 | An upgrade emptied a `copied` tenant that had had no request | The copies could not be checked without the source's earlier counters | The handover has those counters, unless the copies are about to be discarded |
 
+The handover of 0.4.0 has no counters. Its copies stay until the source answers, and are then made again, so a dead source costs none.
+
 `test_warm_from.py` had been loosened to 99%, since memcached's dump omits locked items. A dump that is shorter than `curr_items` now repeats after 1 s. That count includes expired items, so three such dumps without a new key end the copy too.
 The test requires every item again.
 

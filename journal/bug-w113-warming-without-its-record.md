@@ -19,7 +19,7 @@ Each record has a random id, and no key is requested before the source has the i
 | The shard's name in the key | It follows the host name, and an operator may add `shard` to a replacement |
 | `ma` with `N` and `J`, in one request | Early releases of memcached 1.6 lack it, and each check would count as a write |
 
-**Still open.** The marker cannot be written to a source that answers nothing from the tenant's start until the server is lost. A restored backup also revives a source whose end was the removal of the setting.
+**Still open.** The marker cannot be written to a source that answers nothing from the tenant's start until the server is lost. [Backups](bug-n250-restored-warming-file.md) have a similar limit.
 Refusing writes until the source has answered would close the first, and make an unreachable source an outage.
 
 **Cost.** One item at the source, one more `mg` five times a second, and one more round trip before the first request. Two shards of one tenant name can no longer warm from one source: both end.

@@ -59,7 +59,9 @@ class RunningTenant {
     return warming_ ? std::optional(warming_->get_status()) : std::nullopt;
   }
   // See Warmer::save_state.
-  std::optional<SavedWarmer> save_warmer() const { return warming_ ? warming_->save_state() : std::nullopt; }
+  std::optional<SavedWarmer> save_warmer() const {
+    return warming_ ? std::optional(warming_->save_state()) : std::nullopt;
+  }
   Duration get_maintenance_cpu_time() const { return job_->get_cpu_time(); }
   const ObservedPageTransfer& get_transfer() const { return managed_->get_transfer(); }
 

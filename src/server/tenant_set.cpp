@@ -108,7 +108,8 @@ std::map<std::string, SavedEndpoint> TenantSet::save_endpoints(const TenantSocke
     SavedEndpoint& endpoint = saved[tenant->get_name()] = tenant->get_endpoint().save_connections();
     endpoint.listeners = save_listeners(sockets.at(tenant->get_name()));
     endpoint.warmer = tenant->save_warmer();
-    endpoint.has_passed_cutover = endpoint.warmer && !endpoint.warmer->copy_write_counts;
+    endpoint.has_passed_cutover =
+        endpoint.warmer && !endpoint.warmer->copy_write_counts && !endpoint.warmer->has_invalid_items;
   }
   return saved;
 }
@@ -123,8 +124,9 @@ Result<> TenantSet::restore_endpoints(const Config& config,
     if (running == nullptr || !saved.contains(tenant.name))
       return make_error("the state lacks tenant {:?}", tenant.name);
     const SavedEndpoint& endpoint = saved.at(tenant.name);
-    running->apply_endpoint_config(
-        tenant, endpoint.has_passed_cutover ? endpoint.warmer.value_or(SavedWarmer()) : endpoint.warmer);
+    SavedWarmer earlier_warmer;  // From release 0.4.0.
+    if (!endpoint.has_passed_cutover) earlier_warmer.copy_write_counts = SourceWriteCounts();
+    running->apply_endpoint_config(tenant, endpoint.warmer.value_or(earlier_warmer));
   }
   const std::unique_ptr<ThreadPause> pause = resources_.frontend.pause_threads();
   for (const auto& [id, tenant] : tenants_) {

@@ -178,6 +178,14 @@ def test_upgrade_continues_warming_and_a_dump(fleet, memcached):
     assert sorted(key for key in listed_keys if key != b"b") == sorted([*keys, b"a"])
 
 
+def test_refused_set_at_the_source_before_the_cutover_discards_the_copy(fleet, memcached):
+    assert memcached.connect().set("a", b"old")
+    server = start_server(fleet, warm_from=memcached.address)
+    wait_for_state(server, "copied")
+    assert b"too large" in TextConnection(memcached.endpoint).send_request(format_store(b"a", bytes(2 << 20)))
+    assert server.connect("carts").get("a") is None
+
+
 @pytest.mark.xfail(reason="a source's statistics do not count `md` with `I`", raises=AssertionError, strict=True)
 def test_invalidation_at_the_source_before_the_cutover_discards_the_copy(fleet, memcached):
     memcached.connect().set("a", b"old")

@@ -1,13 +1,15 @@
 """A source whose warming has ended is never used again, whatever happens to the server's disk."""
 
 import json
+import subprocess
 
 import pytest
 
 from support.fleet import make_tenant
 from support.namespace import fill_file_system, mount_small_file_system
-from support.processes import wait_until
+from support.processes import run_memtide, wait_until
 from support.programs import upgrade_server
+from support.text_connection import TextConnection, format_store
 from warming.sources import Memcached
 
 MARKER_KEY = "memtide:warm_from:carts"
@@ -71,15 +73,30 @@ def test_restored_file_does_not_revive_a_source_that_has_ended_by_a_timeout(flee
     assert server.connect("carts").get("cart") is None
 
 
+def test_restored_file_does_not_revive_a_source_that_a_reload_has_removed(fleet, memcached):
+    server = add_server(fleet, memcached)
+    fleet.start()
+    backup = get_file_path(server).read_text()
+    delete_without_the_source(server)
+    server.stop()
+    get_file_path(server).write_text(backup)
+    server.start()
+    assert server.connect("carts").get("cart") is None
+
+
 @pytest.mark.xfail(reason="a source that has never answered has no marker", raises=AssertionError, strict=True)
-def test_replacement_does_not_use_a_source_that_the_lost_server_never_reached(fleet, memcached):
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_source_that_the_lost_server_never_reached_is_not_used_again(fleet, memcached, has_backup):
     server = add_server(fleet, memcached)
     server.get_tenant_config("carts")["warm_timeout"] = "200ms"
     memcached.kill()
     fleet.start()
+    backup = get_file_path(server).read_text()
     server.connect("carts").set("cart", b"new")
     server.kill()
     get_file_path(server).unlink()
+    if has_backup:
+        get_file_path(server).write_text(backup)
     memcached.start()  # With its earlier item, as after a partition.
     memcached.connect().set("cart", b"old")
     server.get_tenant_config("carts")["warm_timeout"] = "10m"
@@ -125,3 +142,23 @@ def test_full_disk_takes_the_end(fleet, tmp_path, apply_step):
         config["warm_from"] = memcached.address
         server.restart()
         assert get_state(server) == "ended" and server.connect("carts").get("cart") is None
+
+
+@pytest.mark.own_network
+def test_read_only_disk_holds_back_only_writes_upgrades_and_the_start(fleet, tmp_path):
+    state_directory = mount_small_file_system(tmp_path / "state")
+    with Memcached(fleet) as memcached:
+        server = add_server(fleet, memcached, state_directory=str(state_directory))
+        server.get_tenant_config("carts")["warm_timeout"] = "200ms"
+        fleet.start()
+    # The mount is busy while the server writes a file.
+    wait_until(lambda: subprocess.run(["mount", "-o", "remount,bind,ro", state_directory]).returncode == 0, "the mount")
+    connection = TextConnection(server.get_endpoint("carts"))
+    connection.send_bytes(format_store(b"cart", b"new"))
+    wait_until(lambda: get_state(server) == "ending", "the attempt to save the end")
+    server.get_tenant_config("carts")["max_connections"] = 100
+    server.apply_config()
+    assert "cannot record the end" in server.run_command("upgrade", expected_code=1).stderr
+    assert get_state(server) == "ending"
+    server.kill()
+    assert "cannot record" in run_memtide("serve", "--config", server.config_path, expected_code=1).stderr

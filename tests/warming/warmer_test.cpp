@@ -328,6 +328,19 @@ TEST_F(WarmerTest, CopiesEverythingWithinItsRateOnceTheDumpIsAllowed) {
   EXPECT_EQ(simulation_.tenant.get_usage().item_count, 2002);
 }
 
+TEST_F(WarmerTest, DumpIsRefusedWhileItWouldOmitReadableKeys) {
+  constexpr std::string_view kDumpRequest = "lru_crawler mgdump all\r\n";
+  start_serving();
+  EXPECT_THAT(simulation_.exchange(kDumpRequest), testing::StartsWith("BUSY "));
+  simulation_.run_ticks(5);
+  EXPECT_THAT(simulation_.exchange(kDumpRequest),
+              testing::AllOf(HasSubstr("mg k\r\n"), HasSubstr("mg other\r\n")));
+  for (int index = 0; simulation_.tenant.get_counter(Counter::kEvictedItems) == 0; ++index)
+    TestClient(simulation_.tenant).set(fmt::format("filler:{}", index), std::string(1000, 'v'));
+  simulation_.run_ticks(1);
+  EXPECT_THAT(simulation_.exchange(kDumpRequest), testing::StartsWith("BUSY "));
+}
+
 TEST_F(WarmerTest, CopyStopsBeforeItEvicts) {
   fill_source(6000, 1000);
   start_serving();
@@ -478,6 +491,20 @@ TEST_F(WarmerTest, UpgradeBeforeTheCutoverKeepsTheCopies) {
   simulation_.exchange("mg k v\r\n");
   simulation_.run_ticks(10);
   EXPECT_EQ(simulation_.exchange(""), "VA 2\r\n10\r\n");
+}
+
+TEST_F(WarmerTest, UpgradeWithoutTheSourcesCountsKeepsTheCopiesUntilTheSourceAnswers) {
+  simulation_.start_warmer();
+  simulation_.run_ticks(5);
+  simulation_.refuses_connections = true;
+  simulation_.start_warmer(Warmer::Start::kResumed, {.copy_write_counts = SourceWriteCounts()});
+  simulation_.ask_source("incr k 1\r\n");
+  simulation_.run_ticks(10);
+  EXPECT_EQ(get_local_value("k"), "10");
+  simulation_.refuses_connections = false;
+  simulation_.run_ticks(10);
+  EXPECT_EQ(get_state(), WarmingState::kCopied);
+  EXPECT_EQ(get_local_value("k"), "11");
 }
 
 TEST_F(WarmerTest, UpgradeAtAnyStepOfTheCutoverKeepsNoOutdatedCopy) {

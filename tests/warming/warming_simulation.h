@@ -27,8 +27,8 @@ class WarmingSimulation final : private WarmingHost {
   void start_warmer(Warmer::Start start = Warmer::Start::kNew, const SavedWarmer& saved = {});
   // Likewise, with the state that an upgrade carries.
   void upgrade_warmer() {
-    const std::optional<SavedWarmer> saved = warmer_->save_state();
-    start_warmer(saved ? Warmer::Start::kResumed : Warmer::Start::kNew, saved.value_or(SavedWarmer()));
+    const SavedWarmer saved = warmer_->save_state();
+    start_warmer(saved.has_invalid_items ? Warmer::Start::kNew : Warmer::Start::kResumed, saved);
   }
   void update_settings() { warmer_->update_settings(settings); }
   std::unique_ptr<SessionClient> connect_client() { return std::make_unique<SessionClient>(&first_client_); }

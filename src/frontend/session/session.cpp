@@ -528,6 +528,12 @@ bool Session::list_connections(Call& call, const Request& request) {
 
 // One step. The request stays in the input until the last.
 bool Session::dump_keys(Call& call, const Request& request) {
+  const std::shared_ptr<WarmingPort>& warming = context_->tenant.warming_ports[context_->worker_index];
+  if (!dump_cursor_ && warming != nullptr && !warming->has_all_items()) {
+    encode_reply({.text = "BUSY some items are only at the source of warm_from"}, {}, {.status = Status::kOk},
+                 call.unix_now, call.output);
+    return true;
+  }
   if (!dump_cursor_) dump_cursor_ = std::make_unique<ListingCursor>();
   CacheAccess access = call.access_cache(access_state_);
   const Status status = access.list_items(*dump_cursor_, [&](const ListedItem& item) {

@@ -28,13 +28,14 @@ struct SourceWriteCounts {
   uint64_t removal_count = 0;  // It includes the tenant's invalidations.
 };
 
-// A Warmer whose tenant keeps its items.
 struct SavedWarmer {
-  void visit_state(auto& visit) { visit(copy_write_counts, is_copied); }
+  void visit_state(auto& visit) { visit(copy_write_counts, is_copied, has_invalid_items); }
 
-  // Until the cutover: the items are copies, which are valid while the source has these counts.
+  // Until the cutover: the items are copies, which are valid while the source has these counts. Zeros stand
+  // for unknown counts, so the copies then last only if the source has lost its items or does not answer.
   std::optional<SourceWriteCounts> copy_write_counts;
   bool is_copied = false;
+  bool has_invalid_items = false;  // Warming must start again.
 };
 
 }  // namespace memtide

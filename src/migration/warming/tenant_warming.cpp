@@ -82,6 +82,9 @@ TenantWarming::~TenantWarming() {
   mailbox_->close();
   run_and_wait(service_.get_context(), [this] {
     tick_timer_.cancel();
+    // After a removal of `warm_from`, or as the last chance before a backup replaces the file.
+    if (warmer_ && !warmer_->is_end_marked() && service_.get_file().has_ended(config_))
+      service_.mark_end(config_);
     warmer_.reset();
   });
 }
@@ -91,7 +94,7 @@ std::shared_ptr<WarmingPort> TenantWarming::get_port() const { return mailbox_; 
 void TenantWarming::start_warming(const std::optional<SavedWarmer>& saved) {
   run_and_wait(service_.get_context(), [&] {
     const WarmingFile& file = service_.get_file();
-    Warmer::Start start = saved ? Warmer::Start::kResumed : Warmer::Start::kNew;
+    Warmer::Start start = saved && !saved->has_invalid_items ? Warmer::Start::kResumed : Warmer::Start::kNew;
     if (file.has_ended(config_))
       start = file.is_end_saved(config_) ? Warmer::Start::kEnded : Warmer::Start::kEnding;
     warmer_.emplace(static_cast<WarmingHost&>(*this), make_settings(config_, file), start,
@@ -113,12 +116,12 @@ WarmingStatus TenantWarming::get_status() {
   return run_and_wait(service_.get_context(), [this] { return warmer_.value().get_status(); });
 }
 
-std::optional<SavedWarmer> TenantWarming::save_state() {
+SavedWarmer TenantWarming::save_state() {
   return run_and_wait(service_.get_context(), [this] { return warmer_.value().save_state(); });
 }
 
 void TenantWarming::schedule_tick() {
-  if (!warmer_.value().needs_ticks()) return;
+  if (warmer_.value().is_end_marked()) return;
   tick_timer_.expires_after(kWarmingTickInterval);
   tick_timer_.async_wait([mailbox = mailbox_](const boost::system::error_code&) {
     mailbox->post_task([](TenantWarming& owner) {

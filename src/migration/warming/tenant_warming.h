@@ -30,7 +30,7 @@ class TenantWarming final : private WarmingHost {
   void update_config(const TenantConfig& config);
   WarmingStatus get_status();
   // See Warmer::save_state.
-  std::optional<SavedWarmer> save_state();
+  SavedWarmer save_state();
 
  private:
   class Mailbox;

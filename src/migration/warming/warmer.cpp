@@ -62,13 +62,12 @@ void Warmer::update_settings(WarmingSettings settings) {
   parser_.set_max_value_bytes(settings_.max_value_bytes);
 }
 
-std::optional<SavedWarmer> Warmer::save_state() const {
-  SavedWarmer saved{.is_copied = copier_.has_copied_all()};
-  if (is_clearing_cache_) return std::nullopt;
-  if (phase_ != Phase::kBeforeCutover && !has_unchecked_copies_) return saved;
-  if (!write_counts_ || is_copy_postponed_) return std::nullopt;
-  saved.copy_write_counts = write_counts_;
-  return saved;
+SavedWarmer Warmer::save_state() const {
+  const bool has_only_copies = phase_ == Phase::kBeforeCutover || has_unchecked_copies_;
+  if (is_clearing_cache_ || (has_only_copies && (!write_counts_ || is_copy_postponed_)))
+    return {.has_invalid_items = true};
+  return {.copy_write_counts = has_only_copies ? write_counts_ : std::nullopt,
+          .is_copied = copier_.has_copied_all()};
 }
 
 WarmingStatus Warmer::get_status() const {
@@ -320,6 +319,9 @@ void Warmer::record_statistic(const SourceReply& reply) {
   if (name == "curr_items") status_.source_items = reply.number;
   if (name == "cmd_set" || name == "cmd_touch" || name == "incr_hits" || name == "decr_hits")
     partial_write_counts_.store_count += reply.number;
+  // A refused set removes the key.
+  if (name == "store_too_large" || name == "store_no_memory")
+    partial_write_counts_.store_count += reply.number;
   if (name == "delete_hits" || name == "cmd_flush") partial_write_counts_.removal_count += reply.number;
 }
 
@@ -334,7 +336,8 @@ void Warmer::compare_write_counts(Replies& replies) {
   if (counts == previous || counts == SourceWriteCounts()) return;  // A restart resets them.
   if (has_only_copies) {
     replies.has_outdated_copies = true;
-    if (phase_ == Phase::kBeforeCutover && !std::exchange(is_copy_postponed_, true))
+    if (phase_ == Phase::kBeforeCutover && previous != SourceWriteCounts() &&
+        !std::exchange(is_copy_postponed_, true))
       log_event(LogLevel::kInfo, "warming_postponed", "tenant={:?} cause={:?}", settings_.tenant,
                 "clients write to the source, so the copy starts with the first request here");
     copier_.restart_copy();

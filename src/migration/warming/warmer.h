@@ -43,14 +43,14 @@ class Warmer {
   Warmer& operator=(const Warmer&) = delete;
 
   void submit_ticket(std::shared_ptr<WarmingTicket> ticket);
-  // Call every kWarmingTickInterval, while it needs_ticks.
+  // Call every kWarmingTickInterval, until is_end_marked.
   void on_tick();
-  bool needs_ticks() const { return phase_ != Phase::kEnded || !is_end_marked_; }
+  bool is_end_marked() const { return is_end_marked_; }
   // For the same tenant and source.
   void update_settings(WarmingSettings settings);
   WarmingStatus get_status() const;
-  // Requires that the cache does not change any more. Nothing if its items must be discarded.
-  std::optional<SavedWarmer> save_state() const;
+  // Requires that the cache does not change any more.
+  SavedWarmer save_state() const;
 
  private:
   // Until the first client's request, the source may be in use, so the copies are checked first.

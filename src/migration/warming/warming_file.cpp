@@ -117,7 +117,11 @@ Result<> WarmingFile::record_sources(const Config& config) {
   for (const Key& key : keys)
     records_->current.try_emplace(key, WarmingRecord{key.first, key.second, generate_id()});
   if (keys.empty() && !writer_ && records_->current == previous) return {};
-  const bool is_saved = records_->current == records_->saved;
+  // The end of a source that stays in `config` is for its Warmer to save.
+  const bool is_saved = std::ranges::all_of(records_->current, [&](const auto& entry) {
+    const auto saved = records_->saved.find(entry.first);
+    return saved != records_->saved.end() && (saved->second.has_ended || keys.contains(entry.first));
+  });
   lock.unlock();
   const Result<> saved = start_writer().and_then([&] { return is_saved ? Result<>() : save_and_wait(); });
   if (saved) return {};

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <optional>
+#include <vector>
 
 #include "migration/warming/warming_file.h"
 #include "transport/peer/event_loop.h"
@@ -16,11 +18,18 @@ class WarmingService {
   WarmingService(const Config& config, const std::filesystem::path& config_path,
                  const std::optional<std::vector<WarmingRecord>>& records = {})
       : file_(get_state_path(config, config_path, "warming"), config.node.name, records) {}
+  // Waits for the attempts of mark_end.
+  ~WarmingService();
+  WarmingService(const WarmingService&) = delete;
+  WarmingService& operator=(const WarmingService&) = delete;
 
   // Must succeed before `config` takes effect. It can wait for the disk. Calls must not overlap.
   Result<> prepare_config(const Config& config);
   // Replaces that after an upgrade. It does not wait for the disk, and fails only if a thread cannot start.
   Result<> resume_config(const Config& config);
+
+  // Tries for up to 1 s to give the source of `tenant` the marker of the end. Call it on the warming thread.
+  void mark_end(const TenantConfig& tenant);
 
   WarmingFile& get_file() { return file_; }
   const WarmingFile& get_file() const { return file_; }
@@ -31,6 +40,7 @@ class WarmingService {
   Result<> start_thread(const Config& config);
 
   WarmingFile file_;
+  std::vector<std::future<void>> mark_attempts_;
   std::optional<EventLoop> loop_;
 };
 
