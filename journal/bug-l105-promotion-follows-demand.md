@@ -13,3 +13,5 @@ It also does so at a host that is penalized as slow or congested, which was refu
 **Cost.** A lender that is silent for 0.5 s loses its replicated pages to their hosts even if the tenant has spare ones, and those pages are then replicated again.
 
 **Tests.** `TheReplicasOfAnUnreachableRackArePromotedAlthoughTheTenantHasSparePages` and `*AtACongestedHost`.
+
+`memtide-sim market --servers 1000 --seconds 300` gives the same reads, requests and refusals before and after. It has no failing lender, so herding after a rack's loss is not measured.
