@@ -78,6 +78,11 @@ class Lender : public std::enable_shared_from_this<Lender> {
   bool is_throttled(TimePoint now) const { return now < throttle_end_time_.load(std::memory_order_relaxed); }
   // Item reads fill the link, so no transfer should start.
   bool is_link_full(TimePoint now) const { return now < full_end_time_.load(std::memory_order_relaxed); }
+  // A tenant whose items fit is running out of local slots, so transfers yield only to a queue that stands
+  // now.
+  bool has_urgent_transfers(TimePoint now) const {
+    return now < urgency_end_time_.load(std::memory_order_relaxed);
+  }
   // What an item read takes at present, or 0 if that is unknown. The transport sets it.
   Duration get_expected_latency() const { return expected_latency_.load(std::memory_order_relaxed); }
   // By more than the noise of the two estimates.
@@ -116,6 +121,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   void set_throttled_until(TimePoint time) { throttle_end_time_.store(time, std::memory_order_relaxed); }
   void set_upgrade_end_time(TimePoint time) { upgrade_end_time_.store(time, std::memory_order_relaxed); }
   void set_full_until(TimePoint time) { full_end_time_.store(time, std::memory_order_relaxed); }
+  void set_urgent_until(TimePoint time) { urgency_end_time_.store(time, std::memory_order_relaxed); }
   TransferBacklog& get_transfer_backlog() { return transfer_backlog_; }
   const TransferBacklog& get_transfer_backlog() const { return transfer_backlog_; }
 
@@ -127,6 +133,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<TimePoint> lease_deadline_{TimePoint::min()};
   std::atomic<TimePoint> lag_end_time_{TimePoint::min()};
   std::atomic<TimePoint> throttle_end_time_{TimePoint::min()};
+  std::atomic<TimePoint> urgency_end_time_{TimePoint::min()};
   std::atomic<TimePoint> full_end_time_{TimePoint::min()};
   std::atomic<TimePoint> upgrade_end_time_{TimePoint::min()};
   TransferBacklog transfer_backlog_;

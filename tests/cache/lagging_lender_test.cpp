@@ -104,6 +104,37 @@ TEST(LaggingLenderTest, AnOverflowingTenantIsALocalCacheWhileDemotionIsSuspended
   EXPECT_GT(harness.get_counter(Counter::kDemotedBytes), demoted_bytes + (2000 * 900));
 }
 
+TEST(LaggingLenderTest, GrowthIntoLeasedPagesEndsAnOverflow) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 64});
+  TestClient client(harness);
+  store_range(client, 0, 6000, 900);
+  harness.finish_maintenance();
+  ASSERT_TRUE(harness.get_cache().is_overflowing());
+  // As the market does, it keeps a few pages ahead of the writes.
+  for (uint32_t index = 6000; index < 12'000; index += 20) {
+    while (harness.get_usage().free_remote_pages < 4) harness.lease_pages(1, 1);
+    store_range(client, index, 20, 900);
+  }
+  EXPECT_FALSE(harness.get_cache().is_overflowing());
+}
+
+TEST(LaggingLenderTest, OnlyATenantWhoseItemsFitHasUrgentTransfers) {
+  for (const bool has_space : {false, true}) {
+    AccessState connection;
+    CacheHarness harness({.local_pages = 64, .remote_pages = has_space ? 512U : 64U});
+    TestClient client(harness);
+    store_range(client, 0, 6000, 900);
+    harness.advance_time(milliseconds(200));
+    harness.finish_maintenance();
+    harness.advance_time(milliseconds(200));
+    Lender& lender = harness.get_lender(1);
+    EXPECT_FALSE(lender.has_urgent_transfers(harness.get_time()));
+    for (uint32_t index = 6000; index < 7000; ++index)
+      store_over_slow_link(harness, connection, index, 900, 164'000);
+    EXPECT_EQ(lender.has_urgent_transfers(harness.get_time()), has_space);
+  }
+}
+
 TEST(LaggingLenderTest, ATenantWhoseItemsFitIgnoresASuspensionOfDemotion) {
   CacheHarness harness({.local_pages = 64, .remote_pages = 256});
   harness.get_cache().suspend_demotion(TimePoint::max());
@@ -112,12 +143,14 @@ TEST(LaggingLenderTest, ATenantWhoseItemsFitIgnoresASuspensionOfDemotion) {
   EXPECT_EQ(count_hits(client, 0, 3000, 900), 3000);
 }
 
-TEST(LaggingLenderTest, TheWaitsForTheSlotsOfOneValueAddUp) {
+// A value takes 1 s to transfer.
+TEST(LaggingLenderTest, ALoaderWaitsForEachSlotOfALargeValue) {
   AccessState connection;
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 256});
   set_lagging(harness);
   for (uint32_t index = 0; index < 30; ++index)
-    ASSERT_LE(store_over_slow_link(harness, connection, index, 200'000, 205'000), milliseconds(210));
+    ASSERT_LE(store_over_slow_link(harness, connection, index, 200'000, 205'000), milliseconds(1300));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
 // A connection that stores new keys, one at a time.
@@ -179,19 +212,21 @@ TEST(LaggingLenderTest, NoWriteLosesEverySlotToOthers) {
   }
 }
 
-TEST(LaggingLenderTest, ManyWritersWaitForASlowLinkOnlyUntilTheBound) {
+// In these two, the values of all writers take 480 ms to transfer.
+TEST(LaggingLenderTest, ManyLoadersWaitInTurnForASlowLinkAndLoseNothing) {
   CacheHarness harness({.local_pages = 64});
   harness.lease_pages(1, 512);
   set_lagging(harness);
-  // The millisecond before each free slot does not count as a wait.
-  EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(2000)), milliseconds(230));
+  EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(2000)), milliseconds(800));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
-TEST(LaggingLenderTest, ManyWritersWaitForMaxBandwidthOnlyUntilTheBound) {
+TEST(LaggingLenderTest, ManyLoadersWaitInTurnForMaxBandwidthAndLoseNothing) {
   CacheHarness harness({.local_pages = 64});
   harness.lease_pages(1, 512);
   harness.get_lender(1).set_throttled_until(TimePoint::max());
-  EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(2000)), milliseconds(230));
+  EXPECT_LE(run_writers(harness, 32, 6000, milliseconds(2000)), milliseconds(800));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
 TEST(LaggingLenderTest, AWaitForMaxBandwidthEvictsNothingWhilePagesAreReleased) {

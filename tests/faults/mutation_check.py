@@ -195,7 +195,7 @@ MUTATIONS = [
              "may_wait &= lane.allowance > Duration();", "may_wait &= true;",
              ["end_to_end_test"]),
     Mutation("backpressure on loaders", "src/cache/space/slot_wait_queue.cpp",
-             "std::min(get_wait(lane), link_wait_) < kMaxWriterWait;", "false;",
+             "bool may_wait = awaits_network_", "bool may_wait = kind != WriterKind::kLoader && awaits_network_",
              ["end_to_end_test"]),
     Mutation("wait of an owner for its lent pages", "src/cluster/lease/local_pool.cpp",
              ".is_enabled = is_enabled}", ".is_enabled = false}",

@@ -52,6 +52,17 @@ TEST_F(LenderSelectorTest, WaitsForACurrentLenderAndAvoidsItAfterARefusal) {
   EXPECT_EQ(choose_lender(), 1);
 }
 
+TEST(ReturnedPagesTest, EmptyPagesGoFirstAndTheLargestLeasesShrink) {
+  const std::vector<BorrowedLease> leases{{.lender = 1, .page_count = 100},
+                                          {.lender = 2, .page_count = 60, .empty_pages = 50},
+                                          {.lender = 3, .page_count = 40, .empty_pages = 40},
+                                          {.lender = 4, .page_count = 5, .empty_pages = 1}};
+  using Counts = std::map<Incarnation, uint32_t>;
+  EXPECT_EQ(choose_returned_pages(leases, 40), (Counts{{2, 30}, {3, 10}}));
+  EXPECT_EQ(choose_returned_pages(leases, 101), (Counts{{1, 10}, {2, 50}, {3, 40}, {4, 1}}));
+  EXPECT_EQ(choose_returned_pages(leases, 1000), (Counts{{1, 100}, {2, 60}, {3, 40}, {4, 5}}));
+}
+
 TEST_F(LenderSelectorTest, NewOfferEndsTheBackoffAfterTimeoutsOnlyIfNoOtherLenderHasIdlePages) {
   record_timeouts(1000);
   now_ += 1s;

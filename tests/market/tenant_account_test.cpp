@@ -129,7 +129,10 @@ TEST(TenantAccountTest, UnreadWritesAwaitRequestedPagesUnlessTheTenantEvictsInAn
   EXPECT_TRUE(should_await_pages({.requested_pages = 8}, 0));
   EXPECT_TRUE(should_await_pages({.incoming_pages = 8}, 0));
   EXPECT_FALSE(should_await_pages({}, 0));
-  EXPECT_FALSE(should_await_pages({.requested_pages = 8, .overdue_requested_pages = 8}, 0));
+  EXPECT_TRUE(should_await_pages(
+      {.requested_pages = 8, .overdue_requested_pages = 8, .has_overdue_request = true}, 0));
+  EXPECT_TRUE(should_await_pages({.has_overdue_request = true}, 0));
+  EXPECT_FALSE(should_await_pages({.has_overdue_request = true}, kMiB));
   EXPECT_FALSE(should_await_pages({.requested_pages = 8}, kMiB));
   EXPECT_FALSE(should_await_pages({.requested_pages = 8}, 0, /*has_misses=*/true));
 }

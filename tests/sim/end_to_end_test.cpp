@@ -165,6 +165,22 @@ TEST_P(EndToEndTest, CartsWithinTheLinksRateAreAllKept) {
   EXPECT_EQ(carts.sum_phases().misses, 0);
 }
 
+// Writes and remote hits each need under half of the link.
+TEST_P(EndToEndTest, ExpiringCartsOnAHalfIdleLinkAreAllKept) {
+  const bench::Link link{.round_trip = 200us, .bytes_per_second = 100 * kMegabit};
+  const TenantOutcome carts = run_workload("expiring_carts", link).get_tenant("carts");
+  expect_no_stall(carts);
+  EXPECT_GT(carts.usage.item_count, 30'000);
+  EXPECT_EQ(carts.counters[Counter::kEvictedItems], 0);
+}
+
+// The local pages are full after 450 ms.
+TEST_P(EndToEndTest, ABulkLoadWaitsForALateFirstLease) {
+  SimulationOptions options;
+  for (const uint32_t server : {1, 2, 3}) options.faults.push_back({Fault::Kind::kStop, server, 0ms, 550ms});
+  expect_no_loss(run_workload("bulk_load", kDefaultLink, options).get_tenant("catalog"), 15'000);
+}
+
 TEST_P(EndToEndTest, ABulkLoadOverASlowLinkLosesNothing) {
   const bench::Link link = make_jittery_link(40);
   const SimulationResult result = run_workload("bulk_load", link, {.timeout = 1h});

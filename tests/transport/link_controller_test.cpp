@@ -70,6 +70,9 @@ class SharedLink {
   }
 
   PageIoSettings& get_settings() { return settings_; }
+  void set_urgent_transfers() {
+    for (Borrower& borrower : borrowers_) borrower.lender.set_urgent_until(TimePoint::max());
+  }
   void set_rate(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
 
   Outcome run_traffic(const Traffic& traffic, Duration duration) {
@@ -236,6 +239,13 @@ TEST_P(SharedLinkTest, FullLinkStopsTransfersAndThenShedsReads) {
   EXPECT_GT(outcome.transfer_load, 0.4);
 }
 
+TEST_P(SharedLinkTest, UrgentTransfersDoNotBreakTheSheddingOnAFullLink) {
+  link_.set_urgent_transfers();
+  Outcome outcome = measure_steady_state({.read_load = 1.5, .has_transfers = true});
+  EXPECT_LT(outcome.get_p99(), 5ms);
+  EXPECT_GT(outcome.read_load, 0.5);
+}
+
 TEST_P(SharedLinkTest, BusyLenderIsNoFullLink) {
   const Outcome outcome = measure_steady_state({.read_load = 0.6, .mean_hold_time = 10ms});
   EXPECT_EQ(outcome.shed_share, 0);
@@ -370,6 +380,18 @@ TEST(SlowLinkTest, TransfersContinueAfterTheirOwnWindowHasCausedADeepQueue) {
     Outcome outcome = link.run_traffic(traffic, 1s);
     EXPECT_GT(outcome.transfer_load, 0.6) << rate_divisor;
     EXPECT_LT(link.run_traffic(traffic, 1s).get_p99(), 10ms) << rate_divisor;
+  }
+}
+
+// The lenders of one borrower can share its link, as borrowers do.
+TEST(SlowLinkTest, UrgentTransfersResumeAsSoonAsAnOverloadHasEnded) {
+  for (const size_t controller_count : {1, 8}) {
+    SharedLink link(controller_count, 12.5e6, 32'768);
+    link.set_urgent_transfers();
+    link.run_traffic({.read_load = 2, .has_transfers = true}, 500ms);
+    const Traffic traffic{.read_load = 0.4, .has_transfers = true};
+    link.run_traffic(traffic, 100ms);
+    EXPECT_GT(link.run_traffic(traffic, 200ms).transfer_load, 0.4) << controller_count;
   }
 }
 

@@ -61,6 +61,12 @@ bool LeasedPages::has_pages() const {
   return std::ranges::any_of(lenders_, [](const auto& entry) { return !entry.second.pages.empty(); });
 }
 
+void LeasedPages::set_urgent_until(TimePoint time) const {
+  for (const auto& [incarnation, lender] : lenders_) {
+    if (lender.slots.get_free_count() > 0) lender.lender->set_urgent_until(time);
+  }
+}
+
 LeasedSlotCounts LeasedPages::count_slots(TimePoint now) const {
   LeasedSlotCounts counts;
   bool has_prompt_slot = false;

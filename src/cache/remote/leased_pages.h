@@ -69,6 +69,8 @@ class LeasedPages {
   void change_release(Incarnation lender, int64_t page_count);
 
   bool has_pages() const;
+  // For the lenders that have a free slot.
+  void set_urgent_until(TimePoint time) const;
   LeasedSlotCounts count_slots(TimePoint now) const;
   BackloggedLenders find_backlogged_lenders(TimePoint now, LenderPredicate has_capacity) const;
   std::vector<RemotePage> list_empty_pages(uint32_t max_count_per_lender) const;

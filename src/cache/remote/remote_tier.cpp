@@ -253,6 +253,11 @@ BackloggedLenders RemoteTier::find_backlogged_lenders(TimePoint now) const {
   return pages_.find_backlogged_lenders(now, [&](const Lender& lender) { return has_capacity(lender, now); });
 }
 
+void RemoteTier::set_urgent_until(TimePoint time) {
+  const std::scoped_lock lock(mutex_);
+  pages_.set_urgent_until(time);
+}
+
 std::unique_ptr<UploadTicket> RemoteTier::try_reserve_upload(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   TransferBuffer buffer = try_reserve_write_buffer(/*is_move=*/false, now);

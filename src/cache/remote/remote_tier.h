@@ -189,6 +189,8 @@ class RemoteTier {
   // `released_slot_count` local slots are about to be released, and cannot hold directories.
   RemoteStatus get_status(TimePoint now, uint32_t released_slot_count = 0) const;
   BackloggedLenders find_backlogged_lenders(TimePoint now) const;
+  // See Lender::has_urgent_transfers.
+  void set_urgent_until(TimePoint time);
 
   // The remaining methods are for jobs. A `try_` method that fails has changed nothing that matters.
 

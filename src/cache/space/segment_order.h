@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <tuple>
@@ -45,6 +46,7 @@ class SegmentOrder {
     return segment.maintenance.is_listed ? static_cast<Group>(segment.maintenance.group) : Group::kNone;
   }
   uint32_t get_count(Group group) const { return counts_[static_cast<size_t>(group)]; }
+  uint32_t get_total_count() const { return std::accumulate(counts_.begin(), counts_.end(), 0U); }
   auto get_segments(Group group) const {
     return std::views::values(by_deadline_[static_cast<size_t>(group)]);
   }

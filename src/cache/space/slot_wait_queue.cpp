@@ -234,7 +234,6 @@ bool SlotWaitQueue::needs_eviction(WriterKind kind, const SpaceSnapshot& snapsho
   lane.has_opened_segment &= is_short && !has_timed_out_;
   const bool is_congested = snapshot.remote.is_link_limited || snapshot.remote.is_link_full;
   bool may_wait = awaits_network_ && !(kind == WriterKind::kFill && is_congested);
-  if (kind == WriterKind::kLoader) may_wait &= std::min(get_wait(lane), link_wait_) < kMaxWriterWait;
   if (kind != WriterKind::kLoader) may_wait &= lane.allowance > Duration();
   return !may_wait && (lane.was_blocked || lane.has_opened_segment);
 }

@@ -3,8 +3,8 @@
 // A writer that outruns its link must wait or evict, and the requests behind it wait too. The first of these
 // rules that applies wins:
 // 1. While lent pages will return, every write waits for them, until none has arrived for kMaxWriterWait.
-// 2. A write waits for the network only while leased slots are free or compactable, and for at most
-//    kMaxWriterWait. After that long without a slot or a transfer, none waits until a transfer has succeeded.
+// 2. A write waits for the network only while leased slots are free or compactable. After kMaxWriterWait
+//    without a slot or a transfer, none waits until a transfer has succeeded.
 // 3. A fill never waits for a congested link. A new session passes for one, so fills have an allowance
 //    as in rule 5 otherwise, which also counts their waits for the cleaner.
 // 4. A loader gets backpressure. It leaves half of the free slots and clean copies to the other writes. It

@@ -178,9 +178,9 @@ void SpaceAccountant::record_load(const SpaceSnapshot& snapshot, uint32_t busy_c
   }
   if (segment_count > 0) {
     const uint64_t evicted_bytes = store_.get_counter(Counter::kEvictedBytes);
-    // An overflow continues while new keys take the space of garbage instead of items.
-    const double growth_count =
-        static_cast<double>(snapshot.live_count) - std::exchange(live_count_, snapshot.live_count);
+    // An overflow continues while new keys take the space of garbage instead of items, but not free slots.
+    const double garbage_count = static_cast<double>(order_.get_total_count()) - snapshot.live_count;
+    const double growth_count = std::exchange(garbage_count_, garbage_count) - garbage_count;
     const double share = ((static_cast<double>(evicted_bytes - std::exchange(evicted_bytes_, evicted_bytes)) /
                            geometry.segment_bytes) +
                           (budget.is_overflowing() ? growth_count : 0)) /

@@ -66,7 +66,7 @@ class SpaceAccountant {
   bool has_writer_waited_ = false;     // Since the last client segment.
   uint64_t client_segment_count_ = 0;  // At the last update of write_pressure.
   uint64_t evicted_bytes_ = 0;         // Likewise.
-  uint32_t live_count_ = 0;            // Likewise.
+  double garbage_count_ = 0;           // Likewise.
   TimePoint rate_time_;
   uint64_t rate_segment_count_ = 0;  // At that time.
   TimePoint growth_time_;

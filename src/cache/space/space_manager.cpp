@@ -71,11 +71,11 @@ MaintenanceStatus SpaceManager::run_step(TimePoint now, UnixSeconds unix_now,
 
 SpaceSnapshot SpaceManager::take_snapshot() const {
   SpaceSnapshot snapshot = accountant_.take_snapshot(now_, unix_now_);
-  if (snapshot.budget.is_overflowing()) {
+  if (snapshot.budget.is_overflowing() && now_ < bypass_.time + kTurnoverDuration) {
     BackloggedLenders backlogged = remote_tier_.find_backlogged_lenders(now_);
     // New pages get the time to show that their link suffices.
     if (!snapshot.are_new_pages(backlogged.free_slot_count) ||
-        (now_ < bypass_.time + kTurnoverDuration && snapshot.remote.page_count <= bypass_.page_count)) {
+        snapshot.remote.page_count <= bypass_.page_count) {
       snapshot.remote.free_slot_count =
           subtract_saturating(snapshot.remote.free_slot_count, backlogged.free_slot_count);
       snapshot.backlogged_lenders = std::move(backlogged.incarnations);
@@ -129,6 +129,8 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   wait_decision_.suspends_demotion =
       is_overflowing_ && snapshot.can_demote && now_ < suspension_end_time_.load();
   wait_decision_.bypasses_network |= wait_decision_.suspends_demotion;
+  if (!is_overflowing_ && 2 * (snapshot.staged_count + snapshot.upload_count) > snapshot.max_staged_count)
+    remote_tier_.set_urgent_until(now_ + kMaxWriterWait);
   status = std::max(status, wait_queue_.wake_writers(snapshot));
   compression_.has_work &=
       snapshot.release_count > 0 || wait_decision_.awaits_compression || !wait_queue_.has_parked_writer();

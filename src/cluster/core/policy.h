@@ -86,8 +86,9 @@ struct BorrowedLease {
   // too, and have no deadline.
   uint32_t pending_recall_pages = 0;
   TimePoint last_grant_time;
-  Supply lender_supply;   // From the latest renewal.
-  TimePoint supply_time;  // When that arrived.
+  Supply lender_supply;      // From the latest renewal.
+  TimePoint supply_time;     // When that arrived.
+  uint32_t empty_pages = 0;  // As of the tenant's latest report, which lists a limited number.
   bool is_reachable = true;
 };
 

@@ -233,6 +233,7 @@ std::vector<BorrowedLease> Mechanism::get_borrowed_leases() const {
            .last_grant_time = holding.last_grant_time,
            .lender_supply = borrowing.is_avoided(lender) ? Supply{} : session.get_lender_supply(),
            .supply_time = session.get_supply_time(),
+           .empty_pages = static_cast<uint32_t>(holding.empty_pages.size()),
            .is_reachable = session.is_reachable()});
     }
   }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <tuple>
 
+#include "base/arithmetic.h"
 #include "market/auction/auction.h"
 #include "market/auction/bid_codec.h"
 #include "market/valuation/pacing.h"
@@ -172,6 +173,22 @@ uint32_t spread_candidates(std::vector<LenderCandidate>& candidates, const Tenan
                   [&](const LenderCandidate& candidate) { return candidate.*held_pages >= max_pages; });
   }
   return std::max(lot_pages, 1 + ((page_count - 1) / std::min(kSpreadCount, ample_count)));
+}
+
+std::map<Incarnation, uint32_t> choose_returned_pages(std::vector<BorrowedLease> leases,
+                                                      uint32_t page_count) {
+  std::map<Incarnation, uint32_t> counts;
+  const auto get_rank = [](const BorrowedLease& lease) {
+    return std::pair(lease.page_count > 0 && lease.empty_pages > 0, lease.page_count);
+  };
+  for (; page_count > 0; --page_count) {
+    const auto lease = std::ranges::max_element(leases, {}, get_rank);
+    if (lease == leases.end() || lease->page_count == 0) break;
+    --lease->page_count;
+    lease->empty_pages = subtract_saturating(lease->empty_pages, 1U);
+    ++counts[lease->lender];
+  }
+  return counts;
 }
 
 Price compute_price_limit(std::span<const LenderCandidate> candidates, double margin) {

@@ -73,6 +73,10 @@ class LenderSelector {
 uint32_t spread_candidates(std::vector<LenderCandidate>& candidates, const TenantState& tenant,
                            uint32_t page_count);
 
+// Divides a return of `page_count` pages among one tenant's `leases`. Empty pages go first, since they need
+// no transfer, and then those of the largest lease, which keeps the rest spread.
+std::map<Incarnation, uint32_t> choose_returned_pages(std::vector<BorrowedLease> leases, uint32_t page_count);
+
 // The lowest price among `candidates`, or kUnavailablePrice.
 Price find_lowest_price(std::span<const LenderCandidate> candidates);
 // Prices up to this count as equal to the lowest one, so that locality and current lenders decide. A borrower

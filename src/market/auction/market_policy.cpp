@@ -523,11 +523,8 @@ void UtilityMarketPolicy::return_borrowed_pages(Market& market, const TenantAcco
   if (page_count == 0) return;
 
   std::erase_if(leases, [&](const BorrowedLease& lease) { return lease.tenant != tenant; });
-  std::ranges::stable_sort(leases, {}, &BorrowedLease::page_count);  // Ends small leases first.
-  for (const BorrowedLease& lease : leases) {
-    const uint32_t count = std::min(page_count, lease.page_count);
-    if (count > 0) page_count -= market.return_pages(tenant, lease.lender, count, reason);
-  }
+  for (const auto& [lender, count] : choose_returned_pages(std::move(leases), page_count))
+    page_count -= market.return_pages(tenant, lender, count, reason);
   local_market_.update_accounts(market);
   local_market_.return_local_pages(market, account, page_count, reason);
 }

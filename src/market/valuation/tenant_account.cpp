@@ -35,7 +35,7 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
   if (previous.curve && now > report_time_) {
     const double seconds = to_seconds(now - report_time_);
     const double old_growth_bytes = fill_.get_total_growth_bytes();
-    fill_.record_interval(previous, report, seconds, page_bytes_, get_used_pages());
+    fill_.record_interval(previous, report, seconds, page_bytes_, get_used_pages() + get_garbage_pages());
     const double old_share = std::exp(-seconds / to_seconds(2 * kLeadTime));
     recall_seconds_ *= std::exp(-seconds / (kMaxLeadTimes * to_seconds(kLeadTime)));
     recent_growth_bytes_ =
@@ -44,6 +44,7 @@ void TenantAccount::apply_report(const TenantReport& report, TimePoint now) {
         (recent_evicted_bytes_ * old_share) + static_cast<double>(report.counters[Counter::kEvictedBytes] -
                                                                   previous.counters[Counter::kEvictedBytes]);
   }
+  has_stored_ = report.counters[Counter::kStoredBytes] > previous.counters[Counter::kStoredBytes];
   has_evicted_under_notice_ |=
       report.counters[Counter::kEvictedBytes] > previous.counters[Counter::kEvictedBytes];
   const auto count_pages = [](const CacheUsage& usage) { return usage.local_pages + usage.remote_pages; };
@@ -93,7 +94,8 @@ uint32_t TenantAccount::get_demand_pages(uint32_t pending_recall_pages) const {
   uint32_t target_pages = std::max(replaced_pages, state_.reserved_pages);
   // Each request asks for at least a third of the lead.
   const uint32_t filled_pages =
-      std::min(needed_pages_, get_held_pages() + pending_recall_pages) + get_lead_pages();
+      std::min(needed_pages_ + get_garbage_pages(), get_held_pages() + pending_recall_pages) +
+      get_lead_pages();
   if (fill_.is_growing() && filled_pages >= get_position() + (get_lead_pages() / 3))
     target_pages = std::max(target_pages, filled_pages);
   return subtract_saturating(std::min(target_pages, valuation_.bids.get_end_page()), get_position());
@@ -137,9 +139,12 @@ bool TenantAccount::is_filled_after_misses() const {
 bool TenantAccount::should_await_lent_pages() const {
   const uint32_t used_pages = get_used_pages();
   if (!report_.curve || needed_pages_ + get_round_trip_pages() < used_pages) return false;
+  // Writers that have slow uploads have already waited for the lenders.
+  const bool awaits_late_lender = state_.has_overdue_request && !report_.usage.has_slow_uploads;
   // A fast fill can overtake the notice of the pages that it has bought. A tenant that evicts in any case
   // does not stall for each purchase.
-  if (state_.incoming_pages + state_.requested_pages > state_.overdue_requested_pages &&
+  if ((state_.incoming_pages + state_.requested_pages > state_.overdue_requested_pages ||
+       awaits_late_lender) &&
       2 * curve_valuation_.protected_write_pages > used_pages && recent_evicted_bytes_ < page_bytes_) {
     return true;
   }
@@ -247,13 +252,23 @@ uint32_t TenantAccount::get_replica_floor() const {
                    state_.local_pages - get_idle_local_pages(), usage.min_local_pages});
 }
 
+uint32_t TenantAccount::get_occupied_pages() const {
+  const CacheUsage& usage = report_.usage;
+  return subtract_saturating(usage.local_pages + usage.remote_pages,
+                             usage.free_local_pages + usage.free_remote_pages);
+}
+
 // Pages that are not empty, less the garbage that the cache would compact before evicting.
 uint32_t TenantAccount::get_used_pages() const {
   const CacheUsage& usage = report_.usage;
-  const uint32_t occupied_pages = subtract_saturating(usage.local_pages + usage.remote_pages,
-                                                      usage.free_local_pages + usage.free_remote_pages);
   const double compacted_pages = ((usage.live_bytes / kMinLiveShare) + usage.index_bytes) / page_bytes_;
-  return std::min(occupied_pages, round_up_pages(compacted_pages + usage.remote_overhead_pages));
+  return std::min(get_occupied_pages(), round_up_pages(compacted_pages + usage.remote_overhead_pages));
+}
+
+// The other occupied pages of a borrower. Only transfers free them, so no write can count on them.
+uint32_t TenantAccount::get_garbage_pages() const {
+  const uint32_t used_pages = get_used_pages();
+  return used_pages > report_.usage.local_pages ? get_occupied_pages() - used_pages : 0;
 }
 
 // The pages that a remote tier adds to the overhead.
@@ -298,7 +313,7 @@ uint32_t TenantAccount::count_idle_borrowed_pages() const {
   }
   // Pages within the slack of its needs stay until another tenant takes them.
   const uint32_t retained_pages =
-      std::max(get_valued_pages(),
+      std::max(get_valued_pages() + (has_stored_ ? get_garbage_pages() : 0),
                std::min(round_up_pages(get_valued_pages() * kDistanceSlack), valuation_.credit_pages));
   return std::min(get_borrowed_pages(), subtract_saturating(get_held_pages(), retained_pages));
 }
@@ -363,15 +378,17 @@ void TenantAccount::update_valuation(const MarketOptions& options, TimePoint now
   valuation_.recall_bids.raise_prices(claims);
   for (PriceSchedule* bids : {&valuation_.bids, &valuation_.recall_bids})
     bids->raise_prices(std::max(valued_pages, reserved_pages), kCreditPrice);
-  // Idle pages may stand in for those under notice.
-  if (state_.local_pages < state_.settings.size_pages)
-    valuation_.bids.raise_prices(valued_pages + state_.incoming_pages - state_.arriving_pages, kCreditPrice);
+  // Idle pages may stand in for garbage, and for those under notice.
+  const uint32_t garbage_pages = get_garbage_pages();
+  const uint32_t noticed_pages =
+      state_.local_pages < state_.settings.size_pages ? state_.incoming_pages - state_.arriving_pages : 0;
+  valuation_.bids.raise_prices(valued_pages + garbage_pages + noticed_pages, kCreditPrice);
   valuation_.asks.truncate_prices(valued_pages);
   valuation_.asks.raise_prices(claims);
   // A surge would recall the cold pages of its own size as soon as it has sold them.
   if (valuation_.is_surging)
     valuation_.asks.raise_prices(std::min(used_pages, state_.settings.size_pages), kMaxCreditPrice);
-  valuation_.asks.raise_prices(used_pages, kColdPrice);
+  valuation_.asks.raise_prices(std::max(used_pages, valued_pages) + garbage_pages, kColdPrice);
   valuation_.asks.raise_prices(reserved_pages, {PageClass::kReserved});
 }
 

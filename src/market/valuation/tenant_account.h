@@ -87,7 +87,7 @@ class TenantAccount {
     visit(state_, page_bytes_, report_, report_time_, writer_wait_start_time_, is_valuation_outdated_, fill_,
           recent_growth_bytes_, recent_evicted_bytes_, recall_seconds_, has_evicted_under_notice_,
           is_curve_evaluated, curve_valuation_, valuation_, needed_pages_, peak_protected_pages_,
-          peak_end_time_, unsellable_pages_, surplus_start_time_);
+          peak_end_time_, unsellable_pages_, surplus_start_time_, has_stored_);
     if (is_curve_evaluated) evaluated_curve_ = report_.curve;
   }
 
@@ -98,7 +98,9 @@ class TenantAccount {
   // The positions beyond its local and incoming pages that hold items or can take writes in time.
   uint32_t get_other_usable_pages() const;
   uint32_t get_entitled_pages() const;
+  uint32_t get_occupied_pages() const;
   uint32_t get_used_pages() const;
+  uint32_t get_garbage_pages() const;
   uint32_t get_tier_overhead_pages() const;
   uint32_t get_lead_pages() const;
   uint32_t compute_lead_pages(double lead_bytes) const;
@@ -120,6 +122,7 @@ class TenantAccount {
   double recent_growth_bytes_ = 0;
   double recent_evicted_bytes_ = 0;
   double recall_seconds_ = 0;  // The peak of `state_.recall_delay`. It decays over the longest lead.
+  bool has_stored_ = false;    // Since the previous report.
   bool has_evicted_under_notice_ = false;  // Since `state_.pending_recall_pages` last rose.
 
   std::shared_ptr<const MissCurve> evaluated_curve_;

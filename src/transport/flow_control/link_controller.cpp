@@ -85,9 +85,14 @@ void LinkController::apply_sample(const DelaySample& sample) {
   const TimePoint now = sample.arrival_time;
   const bool has_transfers = now - last_chunk_time_ < kCongestionDuration && now >= pacer_.get_resume_time();
   const ReadGate::SheddingDecision decision = gate_.record_sample(sample, has_transfers);
-  if (decision.stops_transfers && has_transfers && pacer_.has_large_window()) {
+  // The gate's gain outlasts an overload by seconds, which a tenant's local slots do not.
+  const bool is_urgent = lender_.has_urgent_transfers(now);
+  const bool stops_transfers = decision.has_standing_queue || (decision.needs_link && !is_urgent);
+  if (is_urgent) pacer_.resume_transfers(sample);
+  if (is_urgent && !pacer_.is_congested()) lender_.set_full_until(now);
+  if (stops_transfers && has_transfers && pacer_.has_large_window()) {
     pacer_.drain_queue(sample);  // It can be this window's own queue.
-  } else if (decision.stops_transfers) {
+  } else if (stops_transfers) {
     pacer_.stop_transfers(now, has_transfers ? &sample : nullptr);
     lender_.set_full_until(pacer_.get_resume_time());
   } else if (const auto& change = decision.path_change) {

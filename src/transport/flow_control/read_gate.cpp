@@ -65,7 +65,7 @@ ReadGate::SheddingDecision ReadGate::record_sample(const DelaySample& sample, bo
   const Duration delay = sample.queueing_delay + sample.jitter;
   const double gain = delay > kLateDelay * target ? get_gain(sample.arrival_time) : 0;
   if (gain > 0) close_gate(sample, std::chrono::duration_cast<Duration>(gain * (delay - target)));
-  return {.stops_transfers = has_standing_queue || gain > kTransferStopGain};
+  return {.has_standing_queue = has_standing_queue, .needs_link = gain > kTransferStopGain};
 }
 
 void ReadGate::handle_standing_queue(const DelaySample& sample, bool has_transfers) {

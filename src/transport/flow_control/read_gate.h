@@ -14,7 +14,8 @@ namespace memtide {
 class ReadGate {
  public:
   struct SheddingDecision {
-    bool stops_transfers = false;
+    bool has_standing_queue = false;
+    bool needs_link = false;  // The reads that it admits probably fill the link.
     std::optional<LongerPathDetector::Change> path_change;  // The gate is then off.
   };
 

@@ -67,6 +67,13 @@ void TransferPacer::stop_transfers(TimePoint now, const DelaySample* own_queue) 
   window_bytes_ = get_min_window_bytes();
 }
 
+void TransferPacer::resume_transfers(const DelaySample& sample) {
+  if (!is_congested() || sample.send_time < change_time_ || sample.queueing_delay > sample.delay_target)
+    return;
+  resume_time_ = sample.arrival_time;
+  set_window(kMinChunkBytes, sample.arrival_time);
+}
+
 size_t TransferPacer::get_chunk_bytes(size_t unanswered_bytes) const {
   if (static_cast<double>(unanswered_bytes) >= window_bytes_) return 0;
   return static_cast<size_t>(std::max(window_bytes_ / kChunksPerWindow,

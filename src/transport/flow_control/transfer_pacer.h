@@ -21,6 +21,8 @@ class TransferPacer {
   // For a moment from `now` on, leaves only a trickle, which lets transfers finish in a bounded time.
   // If `own_queue` may show only these transfers, as on a slow link, the first timely reply ends the stop.
   void stop_transfers(TimePoint now, const DelaySample* own_queue = nullptr);
+  // Ends a stop and the slow growth after it, if `sample` is timely. The window is then one chunk.
+  void resume_transfers(const DelaySample& sample);
   TimePoint get_resume_time() const { return resume_time_; }
 
   // The size of the next chunk, or 0 if the window is full.
