@@ -233,7 +233,10 @@ class AdminRouter final : public AdminServer {
     const std::string& path = target.path;
     if (path == "/readyz" && backend_.is_stopping())
       return make_text_response(kHttpServiceUnavailable, "stopping");
-    if (path == "/healthz" || path == "/readyz") return make_text_response(kHttpOk, "ok");
+    if (path == "/healthz" || path == "/readyz") {
+      return has_closed_ports(*backend_.get_config()) ? make_text_response(kHttpServiceUnavailable, "waiting")
+                                                      : make_text_response(kHttpOk, "ok");
+    }
     if (path == "/metrics") {
       return {.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
               .body = format_metrics(backend_.get_snapshot(), *backend_.get_config(), history_)};
@@ -245,6 +248,8 @@ class AdminRouter final : public AdminServer {
       return ledger ? make_json_response(std::move(*ledger))
                     : make_text_response(kHttpInternalError, ledger.error());
     }
+    if (path == "/v1/shards")
+      return make_json_response(format_moved_shards(backend_.get_snapshot().placement));
     if (path == "/v1/members")
       return make_json_response(format_members(backend_.get_members(), Clock::now()));
     if (path == "/v1/trades")

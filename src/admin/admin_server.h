@@ -12,8 +12,8 @@ namespace memtide {
 
 class AdminServer {
  public:
-  // Listens on the configuration's admin_listen. /healthz answers 200 from now on, so start it after the
-  // tenants are served. `backend` and `usage` must answer calls until the server is destroyed.
+  // Listens on the configuration's admin_listen. /healthz answers 200 once no port is closed, so start it
+  // after the tenants. `backend` and `usage` must answer calls until the server is destroyed.
   // `sockets` are those of the previous program, if there is one.
   static Result<std::unique_ptr<AdminServer>> start(AdminBackend& backend, UsageRecorder& usage,
                                                     ListeningSockets sockets = {});

@@ -3,6 +3,7 @@
 // thread answers.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -43,14 +44,22 @@ struct NamedCounter {
   uint64_t value = 0;
 };
 
+// Until a server knows which shards have moved, its tenants have no `listen`.
+inline bool has_closed_port(const TenantConfig& tenant) { return tenant.listen.host.empty(); }
+inline bool has_closed_ports(const Config& config) {
+  return std::ranges::any_of(config.tenants, has_closed_port);
+}
+
 struct PlacementSnapshot {
-  // One that has left or reached this server.
+  // One that has moved.
   struct Shard {
     std::string tenant;
     std::string shard;
     std::string node;  // Its home.
     uint64_t move_count = 0;
-    std::string old_listen;  // Empty unless this server forwards it.
+    uint64_t revision = 0;    // Orders the reports with one `move_count`.
+    bool is_removed = false;  // On purpose.
+    std::string old_listen;   // Empty unless this server forwards it.
     ForwardingCounters forwarding;
   };
   struct Move {
@@ -60,8 +69,10 @@ struct PlacementSnapshot {
     std::string destination;
   };
 
-  std::vector<Shard> shards;
-  std::vector<Move> moves;  // In progress.
+  std::vector<Shard> shards;                            // Those that have left or reached this server.
+  std::shared_ptr<const std::vector<Shard>> directory;  // Those of the whole fleet. May be null.
+  bool is_waiting = false;                              // For its seeds, or for ports that it cannot open.
+  std::vector<Move> moves;                              // In progress.
   uint64_t free_bytes = 0;  // The size of the largest tenant that the server can receive.
 };
 

@@ -145,6 +145,8 @@ json describe_moved_shard(const PlacementSnapshot::Shard& shard) {
           {"shard", shard.shard},
           {"node", shard.node},
           {"move_count", shard.move_count},
+          {"revision", shard.revision},
+          {"removed", shard.is_removed},
           {"forwarded_from", shard.old_listen.empty() ? json() : json(shard.old_listen)},
           {"forwarded_connections", shard.forwarding.open_connections}};
 }
@@ -200,9 +202,9 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
   const auto describe_shard = [&](const TenantSnapshot& tenant) {
     json description = describe_tenant(tenant, snapshot, history);
     if (const TenantConfig* found = config.find_tenant(tenant.settings.name)) {
-      description["listen"] = to_string(found->listen);
+      if (!has_closed_port(*found)) description["listen"] = to_string(found->listen);
       description["shard"] = config.get_shard(*found);
-      description["serving"] = !found->is_moving;
+      description["serving"] = !found->is_moving && !has_closed_port(*found);
     }
     return description;
   };
@@ -231,6 +233,7 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"dead_count", status.membership.dead_count},
       {"stopped_count", status.membership.stopped_count},
       {"unreachable_seeds", status.membership.unreachable_seeds},
+      {"waiting", snapshot.placement.is_waiting},
       {"duplicate_names", status.membership.duplicate_names},
       {"page_bytes", config.node.page_bytes},
       {"total_pages", status.total_pages},
@@ -251,6 +254,12 @@ std::string format_status(const ServerSnapshot& snapshot, const Config& config, 
       {"moved_shards", to_array(snapshot.placement.shards, describe_moved_shard)},
       {"losses", to_array(status.losses, describe_loss)},
   });
+}
+
+std::string format_moved_shards(const PlacementSnapshot& placement) {
+  return serialize_json(
+      {{"moved_shards",
+        placement.directory ? to_array(*placement.directory, describe_moved_shard) : json::array()}});
 }
 
 Result<std::string> format_ledger(const LedgerSnapshot& ledger) {

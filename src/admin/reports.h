@@ -28,6 +28,7 @@ uint32_t count_borrowed_pages(const TenantSnapshot& tenant);
 nlohmann::json describe_largest_wait(const nlohmann::json& rates_by_state);
 
 std::string format_status(const ServerSnapshot& snapshot, const Config& config, const History& history);
+std::string format_moved_shards(const PlacementSnapshot& placement);
 // Fails for more than kMaxLedgerExtents extents, owned and borrowed together.
 Result<std::string> format_ledger(const LedgerSnapshot& ledger);
 // The first of `members` is this server.

@@ -35,7 +35,8 @@ std::optional<TlsConfig> read_tls_config(TableReader& reader, const std::filesys
   const auto record_expiry = [&](int64_t expiry) {
     tls.expiry_unix_seconds = std::min(tls.expiry_unix_seconds, expiry);
   };
-  const int64_t now = std::time(nullptr);
+  // The settings of a moved tenant have no file to renew, so their expiry must not stop the other tenants.
+  const std::optional<int64_t> now = files.reads_disk ? std::optional(std::time(nullptr)) : std::nullopt;
   read_pem("tls_certificate_file", kMaxChainFileBytes, tls.certificate_file, tls.certificate_chain,
            [&](const std::string& pem) { return check_certificate_chain(pem, now).map(record_expiry); });
   read_pem("tls_key_file", kMaxChainFileBytes, tls.key_file, tls.private_key,

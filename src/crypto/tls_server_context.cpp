@@ -84,10 +84,10 @@ int64_t to_unix_seconds(const ASN1_TIME* time) {
 }
 
 // Returns the expiry.
-Result<int64_t> check_validity(const X509* certificate, int64_t now) {
+Result<int64_t> check_validity(const X509* certificate, std::optional<int64_t> now) {
   const int64_t start = to_unix_seconds(X509_get0_notBefore(certificate));
   const int64_t expiry = to_unix_seconds(X509_get0_notAfter(certificate));
-  if (now <= expiry && start <= now + kMaxClockSkewSeconds) return expiry;
+  if (!now || (*now <= expiry && start <= *now + kMaxClockSkewSeconds)) return expiry;
   std::array<char, 256> subject{};
   X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
   return make_error(R"(the certificate "{}" {} {:%F %T} UTC)", subject.data(),
@@ -147,7 +147,7 @@ tl::unexpected<std::string> make_refusal(std::string_view subject) {
 
 }  // namespace
 
-Result<int64_t> check_certificate_chain(std::string_view chain, int64_t now) {
+Result<int64_t> check_certificate_chain(std::string_view chain, std::optional<int64_t> now) {
   return parse_certificates(chain).and_then(
       [&](const std::vector<Certificate>& certificates) -> Result<int64_t> {
         int64_t first_expiry = INT64_MAX;
@@ -160,7 +160,7 @@ Result<int64_t> check_certificate_chain(std::string_view chain, int64_t now) {
       });
 }
 
-Result<int64_t> check_authorities(std::string_view authorities, int64_t now) {
+Result<int64_t> check_authorities(std::string_view authorities, std::optional<int64_t> now) {
   return parse_certificates(authorities).and_then([&](const std::vector<Certificate>& certificates) {
     Result<int64_t> first_expiry = check_validity(certificates.front().get(), now);
     for (const Certificate& certificate : certificates) {

@@ -19,9 +19,9 @@
 namespace memtide {
 
 // These take PEM, check it at the Unix time `now`, and return the next time at which a certificate expires.
-// All of a chain must be valid, and one of the authorities.
-Result<int64_t> check_certificate_chain(std::string_view chain, int64_t now);
-Result<int64_t> check_authorities(std::string_view authorities, int64_t now);
+// All of a chain must be valid, and one of the authorities. Without `now`, all are valid.
+Result<int64_t> check_certificate_chain(std::string_view chain, std::optional<int64_t> now);
+Result<int64_t> check_authorities(std::string_view authorities, std::optional<int64_t> now);
 // Also fails unless `key` belongs to the first certificate of `chain`.
 Result<> check_private_key(std::string_view key, std::string_view chain);
 

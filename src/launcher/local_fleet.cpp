@@ -119,7 +119,7 @@ Result<> LocalFleet::start_all_processes() {
     NodeConfig& node = options_.servers[index].node;
     if (node.seeds.empty()) node.seeds = seeds;
     std::error_code ignored;  // An earlier fleet may have used the directory.
-    for (const char* kind : {"state", "usage"})
+    for (const char* kind : {"state", "usage", "placement", "directory"})
       std::filesystem::remove(get_state_path(get_config(index), get_config_path(index), kind), ignored);
     if (auto started = write_config(index).and_then([&] { return start_process(index); }); !started)
       return started;

@@ -8,11 +8,18 @@ memtide_add_library(server
     move/arriving_cache.cpp
     move/departing_cache.cpp
     move/move_service.cpp
+    placement/directory_entries.cpp
+    placement/directory_exchange.cpp
+    placement/directory_file.cpp
+    placement/directory_sync.cpp
     placement/forwarding_service.cpp
     placement/held_clients.cpp
+    placement/initial_placement.cpp
     placement/peer_exchange.cpp
     placement/placement_manager.cpp
     placement/placement_records.cpp
+    placement/replaced_file.cpp
+    placement/secret_recovery.cpp
     placement/shard_directory.cpp
     placement/tenant_offer.cpp
     run_server.cpp

@@ -93,6 +93,12 @@ SavedState capture_state(const Tracker& tracker, const std::vector<std::string>&
   return state;
 }
 
+bool has_changed_fleet(const SavedState& state, const NodeConfig& node) {
+  Tracker::SeedMembers seeds;
+  for (const HostPort& seed : node.seeds) seeds[to_string(seed)] = {to_string(seed)};
+  return has_changed_fleet(state, std::move(seeds), node.cluster_keys);
+}
+
 bool restore_state(const SavedState& state, Tracker& tracker, const std::vector<std::string>& cluster_keys,
                    TimePoint now) {
   const NodeIdentity node = tracker.get_status(now).node;

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "cluster/tracker/tracker.h"
+#include "config/config.h"
 
 namespace memtide {
 
@@ -38,6 +39,8 @@ struct SavedState {
 };
 
 SavedState capture_state(const Tracker& tracker, const std::vector<std::string>& cluster_keys, TimePoint now);
+// True if the server `node`, by its seeds and keys, may belong to another fleet than when it saved `state`.
+bool has_changed_fleet(const SavedState& state, const NodeConfig& node);
 // Omits the reservations that have ended or whose tenant is gone. Omits the members if the peer address has
 // changed, if no seed is known, or if a seed and the keys are new, since the server may then belong to
 // another fleet. Returns true if that is deferred: the server was its own only seed, and the new seeds may be

@@ -128,27 +128,24 @@ void Server::start_stopping() {
 
 Result<std::unique_ptr<Server>> Server::start(const Config& config,
                                               const std::filesystem::path& config_path) {
-  auto initial =
-      call_until_stopped([config, config_path] { return load_initial_placement(config, config_path); });
-  if (!initial) return make_error("the server is stopping, and its placement file is not read yet");
-  const Result<Config> placed = initial->and_then(
-      [&](const InitialPlacement& placement) { return placement.records.override_config(config); });
+  auto loaded = call_until_stopped([config, config_path] {
+    auto store = std::make_unique<StateStore>(config, config_path);
+    SavedState state = store->load_state();
+    Result<InitialPlacement> placement = load_initial_placement(config, config_path, state);
+    return std::tuple(std::move(store), std::move(state), std::move(placement),
+                      std::make_unique<WarmingService>(config, config_path));
+  });
+  if (!loaded) return make_error("the server is stopping, and its state directory is not read yet");
+  auto& [store, state, initial, warming] = *loaded;
+  const Result<Config> placed = initial.and_then(&InitialPlacement::derive_config);
   const Result<Config> fitted =
       placed.and_then([](const Config& unfitted) { return fit_to_memory(unfitted, read_memory_limits()); });
   if (!fitted) return tl::unexpected(fitted.error());
   log_lowered_buffers(*placed, *fitted);
   const auto shared_config = std::make_shared<const Config>(*fitted);
-  auto loaded = call_until_stopped([shared_config, config_path] {
-    auto store = std::make_unique<StateStore>(*shared_config, config_path);
-    SavedState state = store->load_state();
-    return std::tuple(std::move(store), std::move(state),
-                      std::make_unique<WarmingService>(*shared_config, config_path));
-  });
-  if (!loaded) return make_error("the server is stopping, and its state or usage file is not read yet");
-  auto& [store, state, warming] = *loaded;
   Result<std::unique_ptr<ControlLoop>> control = ControlLoop::start(shared_config, state, std::move(warming));
   if (!control) return tl::unexpected(control.error());
-  auto placement = std::make_unique<PlacementManager>(**control, shared_config, std::move(**initial),
+  auto placement = std::make_unique<PlacementManager>(**control, shared_config, std::move(*initial),
                                                       std::vector<SavedForwarder>());
   std::unique_ptr<Server> server(
       new Server(config_path, std::move(store), std::move(*control), std::move(placement)));
@@ -166,13 +163,12 @@ Result<std::unique_ptr<Server>> Server::resume(const Handover& handover,
   Result<std::unique_ptr<ControlLoop>> control = ControlLoop::resume(
       config, handover, std::make_unique<WarmingService>(*config, config_path, envelope.warming_records));
   if (!control) return tl::unexpected(control.error());
-  // The previous program may have failed to write the records.
-  const bool needs_save = !restored->records.empty();
-  auto placement = std::make_unique<PlacementManager>(
-      **control, config,
-      InitialPlacement{get_state_path(*config, config_path, "placement"), std::move(restored->file),
-                       std::move(restored->records), needs_save},
-      envelope.forwarders);
+  // No records count as saved, since the previous program may have failed to write them.
+  InitialPlacement initial{
+      .config_path = config_path, .file = std::move(restored->file), .records = std::move(restored->records)};
+  initial.directory->merge_entries(restored->directory);
+  auto placement =
+      std::make_unique<PlacementManager>(**control, config, std::move(initial), envelope.forwarders);
   const Duration pause = Clock::now() - envelope.pause_time;
   auto store = call_until_stopped([config, config_path, history = envelope.usage_history] {
     return std::make_unique<StateStore>(*config, config_path, history);
@@ -204,7 +200,8 @@ void Server::run_requested_upgrade(const std::vector<int>& foreign_descriptors) 
     Envelope envelope{.last_reload_failed = last_reload_failed_,
                       .command = command,
                       .foreign_descriptors = foreign_descriptors,
-                      .placements = placement_->format_records()};
+                      .placements = placement_->format_records(),
+                      .directory = placement_->encode_directory()};
     if (const Result<Config> next =
             load_config_file().and_then(std::bind_front(&Server::derive_config, this));
         !next || !describe_changes(*config, *next).empty()) {
@@ -231,6 +228,7 @@ Result<ReloadReport> Server::reload_config(ReloadMode mode, bool is_forced) {
   }
   for (const auto& [name, item_count] : report->removed_tenants)
     log_event(LogLevel::kWarning, "tenant_removed", "tenant={:?} discarded_items={}", name, item_count);
+  if (is_forced) placement_->finish_catch_up();
   // The state has the reservations of removed tenants, and the fingerprints of the keys.
   if (!report->removed_tenants.empty() || previous->node.cluster_keys != get_config()->node.cluster_keys)
     start_state_save();
@@ -339,9 +337,7 @@ void Server::save_changed_members(bool must_be_settled) {
   if (std::exchange(saved_digest_, membership.digest) != membership.digest) start_state_save();
 }
 
-void Server::update_placement() {
-  for (const MoveId id : placement_->run_due_work()) moves_->abandon_arrival(id);
-}
+void Server::update_placement() { placement_->run_due_work(); }
 
 std::shared_ptr<const Config> Server::get_config() { return placement_->get_config(); }
 
@@ -472,9 +468,13 @@ Result<std::vector<std::string>> Server::stop_forwarding(const std::string& tena
 }
 
 Result<> Server::forget_server(const std::string& name) {
-  return control_
-      ->run_task([&](const Context& context) { return context.tracker.forget_server(name, context.now); })
-      .map([&] { log_event(LogLevel::kInfo, "server_forgotten", "node={:?}", name); });
+  Result<> forgotten = control_->run_task(
+      [&](const Context& context) { return context.tracker.forget_server(name, context.now); });
+  // The directory can name a server that the members have forgotten already.
+  const size_t shard_count = placement_->forget_server(name);
+  if (!forgotten && shard_count == 0) return forgotten;
+  log_event(LogLevel::kInfo, "server_forgotten", "node={:?} removed_shards={}", name, shard_count);
+  return {};
 }
 
 }  // namespace memtide

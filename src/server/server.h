@@ -27,7 +27,7 @@ class StateStore;
 
 class Server final : public AdminBackend {
  public:
-  // Returns once all ports are served.
+  // Returns once all ports are served, except that the tenants' ports may wait for the seeds.
   static Result<std::unique_ptr<Server>> start(const Config& config,
                                                const std::filesystem::path& config_path);
   // Likewise, but continues where the previous program has stopped.
@@ -40,7 +40,7 @@ class Server final : public AdminBackend {
   // Starts to save the known servers and the usage history if that is due. Call it about once a second, and
   // last with `is_stopping`.
   void save_files(bool is_stopping);
-  // See PlacementManager::run_due_work. It also ends the wait for a forgotten source of a move.
+  // See PlacementManager::run_due_work.
   void update_placement();
   // Gives the borrowers `timeout` to move their items. Unlike start_drain, this is not saved.
   void prepare_shutdown(Duration timeout);

@@ -44,7 +44,8 @@ Result<> add_tenant_sockets(const Config& config, const ListeningSockets& open_s
   // Different host names can have one address. The kernel does not report that for a reused or shared port.
   std::multimap<uint16_t, std::pair<const ListeningSocket*, const TenantConfig*>> users_by_port;
   for (const TenantConfig& tenant : config.tenants) {
-    const Result<ListeningSockets> bound = bind_sockets(tenant.listen, open_sockets);
+    const Result<ListeningSockets> bound =
+        has_closed_port(tenant) ? ListeningSockets() : bind_sockets(tenant.listen, open_sockets);
     if (!bound) return make_listen_error(tenant, bound.error());
     sockets[tenant.name] = *bound;
     for (const auto& socket : *bound) {

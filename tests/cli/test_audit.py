@@ -9,7 +9,8 @@ import pytest
 
 from support.processes import run_memtide
 
-MEMBERS = {"node": "a", "incarnation": "1", "members": [], "page_bytes": 1 << 20, "tenants": []}  # Also a status.
+MEMBERS = {"node": "a", "incarnation": "1", "members": [], "page_bytes": 1 << 20, "tenants": [],
+           "moved_shards": []}  # Also a status, and a list of shards.
 
 
 def make_ledger(leaked_page_count):

@@ -69,7 +69,7 @@ def test_an_old_state_file_does_not_bring_back_a_forgotten_server(fleet):
     forgotten.kill()
     first.run_command("forget", "c")
     first.stop()
-    first.start()
+    first.start_without_seeds()
     second.start()
     wait_until(lambda: list_known_names(first) == list_known_names(second) == ["a", "b"], timeout=30)
     forgotten.start()
@@ -94,7 +94,7 @@ def move_server(fleet, keeps_saved_seeds, new_key_file="new", keeps_old_seed=Fal
     new_seed.start()
     second_seed = old_seed if keeps_old_seed else moved
     moved.config["node"].update(cluster_key_file=new_key_file, seeds=[new_seed.peer_address, second_seed.peer_address])
-    moved.start()
+    moved.start_without_seeds()
     wait_for_member_count([moved, new_seed], 2)
     return old_seed, moved, new_seed
 
@@ -121,7 +121,8 @@ def test_a_stopped_seed_with_an_alias_is_not_unreachable_after_a_restart(fleet):
     seed.stop()
     wait_until(lambda: server.get_status()["stopped_count"] == 1)
     server.stop()
-    server.start()
+    server.start_without_seeds()
+    server.run_command("reload", "--force")
     assert "stopped: seed" in run_audit(server, expected_code=0)
 
 
@@ -146,7 +147,7 @@ def test_a_seed_that_gains_another_seed_keeps_its_saved_members(fleet, added_see
     member.stop()
     seed.stop()
     seed.config["node"]["seeds"].append(added_seed.format(port=split_address(seed.peer_address)[1]))
-    seed.start()
+    seed.start_without_seeds()
     assert list_known_names(seed) == ["a", "b"]
 
 
@@ -176,7 +177,7 @@ def test_a_server_whose_fleet_changes_its_key_keeps_its_saved_members(fleet, is_
         wait_until(lambda: "config_reloaded" in server.read_log())
         server.config["node"]["seeds"] = [seed.peer_address, "127.0.0.1:1"]
     server.stop()
-    server.start()
+    server.start_without_seeds()
     assert list_known_names(server) == ["a", "b"]
 
 
@@ -195,7 +196,8 @@ def test_a_server_that_reaches_no_seed_says_so(fleet):
     seed = fleet.add_server("seed", make_tenant("shop", "8MiB"), node={"seeds": []})
     seed_name = f"localhost:{split_address(seed.peer_address)[1]}"
     server = fleet.add_server("a", make_tenant("shop", "8MiB"), node={"seeds": [seed_name]})
-    server.start()
+    server.start_without_seeds()
+    assert "no seed: a" in server.run_command("endpoints", "--format", "twemproxy", expected_code=2).stderr
     assert f"no seed: a can reach none of the seeds {seed_name}" in run_audit(server, expected_code=2)
     assert "no seed: a" in server.run_command("status").stdout
     assert server.get_metric("seeds_unreachable") == 1

@@ -70,7 +70,7 @@ class FaultFleet(Fleet):
         self._poller.start()
 
     def start_server(self, server: Server) -> None:
-        server.start()
+        server.start_without_seeds()  # Another fault may still keep them away.
         self._register_incarnation(server)
 
     def get_links_from(self, server: Server) -> list[Link]:

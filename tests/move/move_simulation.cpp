@@ -72,6 +72,7 @@ class MoveSimulation::Process final : public MoveEnvironment,
   Result<std::unique_ptr<ArrivingTenant>> expect_arrival(const Move& move,
                                                          std::string_view description) override;
 
+  bool has_caught_up() override { return true; }
   Result<> record_departure(const Move& move) override {
     return write_disk([&](Disk& disk) { disk.departure = move.id; });
   }
@@ -111,6 +112,7 @@ class MoveSimulation::Process final : public MoveEnvironment,
   Result<> record_arrival(const Move& move) override {
     return write_disk([&](Disk& disk) { disk.arrival = move; });
   }
+  std::optional<std::string> find_source_address(const Move& move) override { return move.source_address; }
   Result<> discard_arrival(const Move& /*move*/) override {
     return write_disk([&](Disk& disk) {
              simulation.counts_.discarded_count += disk.arrival ? 1 : 0;

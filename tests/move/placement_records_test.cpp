@@ -35,11 +35,12 @@ TenantConfig make_received_tenant(const std::string& name) {
 // "carts" has left for "b", and a shard of `received_name` has come from there.
 PlacementRecords make_records(const std::string& received_name) {
   PlacementRecords records;
-  records.placements[{"carts", "a"}] = {.location = make_location({"carts", "a"}, "b", 1),
-                                        .secret = std::string(kSecret),
-                                        .departure_id = UINT64_MAX,
-                                        .is_configured = true,
-                                        .old_address = select_old_address(make_file().tenants.front())};
+  records.placements[{"carts", "a"}] = {
+      .location = make_location({"carts", "a"}, "b", 1),
+      .secret = std::string(kSecret),
+      .departure_id = UINT64_MAX,
+      .is_configured = true,
+      .old_address = select_old_address(make_file().tenants.front(), false)};
   records.placements[{received_name, "b"}] = {.location = make_location({received_name, "b"}, "a", 1),
                                               .secret = std::string(kSecret),
                                               .settings = format_tenant(make_received_tenant(received_name))};
@@ -96,19 +97,44 @@ TEST(PlacementRecordsTest, AnUndecidedArrivalIsNotServed) {
   EXPECT_TRUE(records.override_config(make_file()).value().tenants.empty());
 }
 
-TEST(PlacementRecordsTest, OnlyANewerLocationWithTheShardsSignatureReplacesARecord) {
-  PlacementRecords records = make_records("sessions");
-  const Config config = records.override_config(make_file()).value();
+TEST(PlacementRecordsTest, ANewerLocationEndsTheTenantAndOnlyASignedOneGetsItsClients) {
   const ShardId id{"sessions", "b"};
-  ShardLocation forged = make_location(id, "c", 2);
-  forged.peer_address = "other:7400";
-  EXPECT_FALSE(records.adopt_location(forged, config));
-  EXPECT_FALSE(records.adopt_location(make_location(id, "c", 1), config));
-  EXPECT_FALSE(records.adopt_location(make_location({"orders", "a"}, "c", 1), config));
+  for (const bool is_signed : {true, false}) {
+    PlacementRecords records = make_records("sessions");
+    const Config config = records.override_config(make_file()).value();
+    EXPECT_FALSE(records.adopt_location(make_location(id, "c", 1), config));
+    EXPECT_FALSE(records.adopt_location(make_location({"orders", "a"}, "c", 1), config));
 
-  EXPECT_TRUE(records.adopt_location(make_location(id, "c", 2), config));
-  EXPECT_TRUE(records.override_config(make_file()).value().tenants.empty());
-  EXPECT_EQ(records.placements.at(id).old_address.value().listen.port, 11300);
+    ShardLocation location = make_location(id, "c", 2);
+    if (!is_signed) location.peer_address = "other:7400";
+    EXPECT_TRUE(records.adopt_location(location, config));
+    EXPECT_TRUE(records.override_config(make_file()).value().tenants.empty());
+    EXPECT_EQ(records.placements.at(id).is_forwarded(), is_signed);
+  }
+}
+
+TEST(PlacementRecordsTest, AnUnsignedLocationEndsTheForwardingAndKeepsThePort) {
+  PlacementRecords records = make_records("sessions");
+  ShardLocation location = make_location({"carts", "a"}, "c", 2);
+  location.peer_address = "other:7400";
+  EXPECT_TRUE(records.adopt_location(location, records.override_config(make_file()).value()));
+  EXPECT_FALSE(records.placements.at(location.id).is_forwarded());
+  EXPECT_FALSE(records.check_addresses({}, {.name = "orders", .listen = {"127.0.0.1", 11211}}));
+}
+
+TEST(PlacementRecordsTest, AFileOfRelease040OpensAndShowsItsRemovedShards) {
+  const auto parse_record = [](const std::string& fields) {
+    const std::string text = R"({"version": 1, "node": "a", "arrivals": [], "placements": [{"tenant": "carts",
+        "shard": "b", "move_count": 1, "address_revision": 0, "peer_address": "a:7400", "signature": "AAAA",
+        "secret": "AAAA", "departure_id": 0, )" +
+                             fields + "}]}";
+    return parse_placements(text, "a").value().placements.at({"carts", "b"}).location;
+  };
+  EXPECT_TRUE(parse_record(R"("node": "a", "is_configured": false)").is_removed);
+  EXPECT_FALSE(parse_record(R"("node": "a", "is_configured": true)").is_removed);
+  EXPECT_FALSE(parse_record(R"("node": "c", "is_configured": false)").is_removed);
+  EXPECT_FALSE(parse_record(R"("node": "a", "is_configured": false, "settings": {"table": "", "files": {}})")
+                   .is_removed);
 }
 
 TEST(PlacementRecordsTest, ALocationThatCannotBeVerifiedGetsNoClients) {
@@ -127,11 +153,32 @@ TEST(ShardDirectoryTest, TheOrderOfMergesDoesNotMatter) {
     forward.merge_location(locations[index]);
     backward.merge_location(locations[locations.size() - 1 - index]);
   }
-  EXPECT_EQ(forward.list_locations(), std::vector(locations.begin() + 1, locations.end()));
+  EXPECT_EQ(forward.list_entries().locations, std::vector(locations.begin() + 1, locations.end()));
   EXPECT_EQ(forward.get_digest(), backward.get_digest());
 }
 
-TEST(TenantOfferTest, AReturningShardNeedsItsSecretAndTheOperatorKey) {
+TEST(ShardDirectoryTest, ARelayOfRelease040DropsNoPendingMove) {
+  ShardLocation location = make_location({"carts", "a"}, "b", 1);
+  const ShardLocation relayed = location;
+  location.pending_move = {.id = 7, .node = "c"};
+  for (const auto& locations : {std::vector{location, relayed}, std::vector{relayed, location}}) {
+    ShardDirectory directory;
+    directory.merge_entries({.locations = locations});
+    EXPECT_EQ(directory.find_location(location.id), location);
+  }
+}
+
+TEST(ShardDirectoryTest, MovesAreRefusedBeforeAnEntryIsDropped) {
+  ShardDirectory directory;
+  size_t count = 0;
+  while (directory.check_free_space())
+    directory.merge_location(make_location({std::to_string(count++), "a"}, "b", 1));
+  directory.merge_location(make_location({"carts", "a"}, "b", 1));
+  EXPECT_GT(count, 50'000);
+  EXPECT_EQ(directory.list_entries().locations.size(), count + 1);
+}
+
+TEST(TenantOfferTest, AReturningShardNeedsAHigherMoveCountAndTheOperatorKey) {
   Config file = make_file();
   file.node.operator_key = "operator key";
   const PlacementRecords records = make_records("sessions");
@@ -146,11 +193,12 @@ TEST(TenantOfferTest, AReturningShardNeedsItsSecretAndTheOperatorKey) {
   };
   EXPECT_EQ(place(std::string(kSecret), "operator key", 2).value().listen.port, 11211);
   EXPECT_THAT(place(std::string(kSecret), "", 2).error(), HasSubstr("operator_key_file"));
-  EXPECT_THAT(place("other", "operator key", 2).error(), HasSubstr("conflicting record"));
+  EXPECT_THAT(place("other", "", 2).error(), HasSubstr("operator_key_file"));
+  EXPECT_TRUE(place("other", "operator key", 2));  // From a home that was replaced.
   EXPECT_THAT(place(std::string(kSecret), "operator key", 1).error(), HasSubstr("conflicting record"));
 }
 
-TEST(TenantOfferTest, ATableWithOtherGuardsRefusesAReturningShard) {
+TEST(TenantOfferTest, ATableWithOtherGuardsOrSettingsRefusesAReturningShard) {
   Config file = make_file("allow = ['10.0.0.0/8', '127.0.0.1']");
   TenantConfig& table = file.tenants.front();
   table.credentials = {{"shop", "1"}, {"analyst", "2"}};
@@ -184,6 +232,12 @@ TEST(TenantOfferTest, ATableWithOtherGuardsRefusesAReturningShard) {
               HasSubstr("`allow_flush`"));
   EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.tls.emplace(); }),
               HasSubstr("`tls_certificate_file`"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.max_remote_bytes = 0; }),
+              HasSubstr("max_remote"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.max_value_bytes *= 2; }),
+              HasSubstr("max_value_size"));
+  EXPECT_THAT(get_refusal([](TenantConfig& tenant) { tenant.floor_bytes += kMiB; }), HasSubstr("floor"));
+  EXPECT_EQ(get_refusal([](TenantConfig& tenant) { tenant.unix_socket = "/run/carts"; }), "");
 }
 
 }  // namespace

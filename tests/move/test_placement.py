@@ -7,20 +7,9 @@ import pytest
 
 from support.fleet import is_listening, make_tenant, split_address
 from support.moves import add_server, get_endpoints, list_tenants, move_tenant
+from support.placement import get_placement_path, get_value, store_value
 from support.processes import run_memtide, wait_until
 from support.text_connection import TextConnection, format_store
-
-
-def get_placement_path(server):
-    return server.config_path.with_suffix(".placement.json")
-
-
-def store_value(endpoint, value):
-    assert TextConnection(endpoint).send_request(format_store(b"cart", value)) == b"STORED"
-
-
-def get_value(endpoint):
-    return TextConnection(endpoint).get_value(b"cart")
 
 
 @pytest.fixture
@@ -114,8 +103,7 @@ def test_source_without_its_files_learns_of_the_move(fleet, servers):
 
     def start_without_files(server, seeds):
         server.kill()
-        for path in fleet.directory.glob(f"{server.config_path.stem}.*.json"):
-            path.unlink()
+        server.replace_state_files({})
         server.config["node"]["seeds"] = [seed.peer_address for seed in seeds]
         server.start()
 

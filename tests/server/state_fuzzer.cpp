@@ -1,4 +1,5 @@
-// The readers of the state, usage and placement files. Whatever they accept can be restored and saved again.
+// The readers of the state, usage, placement and directory files. Whatever they accept can be restored and
+// saved again.
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
@@ -6,7 +7,8 @@
 #include "admin/usage/usage_history.h"
 #include "base/log.h"
 #include "market/auction/market_policy.h"
-#include "server/placement/placement_records.h"
+#include "server/placement/directory_file.h"
+#include "server/placement/directory_sync.h"
 #include "server/saved_state.h"
 
 namespace memtide {
@@ -49,6 +51,18 @@ void check_placements(const std::string& text) {
   if (!parse_placements(format_placements(*records, "a"), "a")) std::abort();
 }
 
+void check_directory(const std::string& text) {
+  const Result<DirectoryEntries> entries = parse_directory(text, "a");
+  if (!entries) return;
+  if (parse_directory(format_directory(*entries, "a"), "a") != entries) std::abort();
+  ShardDirectory directory;
+  directory.merge_entries(*entries);
+  PlacementRecords records;
+  const Config file{.node = {.name = "a"}, .tenants = {{.name = "t", .listen = {"a", 1}}}};
+  catch_up_records(records, directory, file, /*is_new_name=*/true);
+  publish_records(records, directory, file, file, {});
+}
+
 }  // namespace
 }  // namespace memtide
 
@@ -66,6 +80,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       text + R"(}], "time": 0})");
   memtide::check_usage(R"({"version": 1, "node": "a", "tenants": {"t": [[0, 1, 2, 3, )" + text +
                        ", 5, 6, 7]]}}");
+  memtide::check_directory(text);
+  memtide::check_directory(
+      prefix +
+      R"("locations": [{"tenant": "t", "shard": "a", "move_count": 1, "node": "a", "address_revision": 0, )"
+      R"("peer_address": "a:1", "signature": "")" +
+      text + R"(}], "ports": []})");
   memtide::check_placements(text);
   memtide::check_placements(
       prefix +

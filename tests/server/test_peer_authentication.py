@@ -25,7 +25,7 @@ def test_server_without_the_key_cannot_join_and_is_told_why(fleet, key_files, ha
     fleet.start()
     rejected = fleet.add_server("rejected", make_tenant("shop", "8MiB"),
                                 node={"cluster_key_file": key_files["new"]} if has_key else {})
-    rejected.start()
+    rejected.start_without_seeds()
     for server in (rejected, member):
         wait_until(lambda: "different cluster keys" in server.read_log())
         assert server.get_status()["member_count"] == 1

@@ -91,6 +91,27 @@ class Server:
     def wait_until_healthy(self) -> None:
         wait_until(self.is_healthy, f"/healthz of {self.name}")
 
+    def start_without_seeds(self) -> None:
+        """Returns once the admin port answers. The tenants' ports stay closed while the server waits for its seeds."""
+        self.start(wait=False)
+        wait_until(lambda: self.is_healthy() or is_listening(split_address(self.admin_address)),
+                   f"the admin port of {self.name}")
+
+    def list_state_files(self) -> list[Path]:
+        return sorted(self.config_path.parent.glob(f"{self.config_path.stem}.*.json"))
+
+    def read_state_files(self) -> dict[Path, bytes]:
+        """Returns a backup of the state directory."""
+        return {path: path.read_bytes() for path in self.list_state_files()}
+
+    def replace_state_files(self, backup: dict[Path, bytes]) -> None:
+        """An empty `backup` stands for a new disk."""
+        assert not self.is_running()
+        for path in self.list_state_files():
+            path.unlink()
+        for path, contents in backup.items():
+            path.write_bytes(contents)
+
     def send_signal(self, signal_number: int) -> None:
         assert self.process is not None and self.is_running(), f"{self.name} has exited:\n{self.read_log()[-4000:]}"
         self._is_exit_expected |= signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGINT)

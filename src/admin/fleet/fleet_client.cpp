@@ -83,6 +83,19 @@ Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const Http
   return fleet;
 }
 
+Result<FleetStatus> fetch_fleet_placement(const HostPort& entry_address, const HttpClientOptions& options) {
+  return fetch_fleet_status(entry_address, options).and_then([&](FleetStatus fleet) -> Result<FleetStatus> {
+    const Result<json> document =
+        fetch_one({entry_address, {.target = "/v1/shards"}}, options).and_then(parse_json);
+    if (!document && document.error().ends_with("(HTTP 404)")) return fleet;
+    if (!document || !document->contains("moved_shards") || !document->at("moved_shards").is_array())
+      return make_error("cannot read the moved shards at {}: {}", to_string(entry_address),
+                        document ? "the response has no list of them" : document.error());
+    document->at("moved_shards").get_to(fleet.moved_shards);
+    return fleet;
+  });
+}
+
 std::vector<std::string> fetch_documents(FleetStatus& fleet, const std::string& target,
                                          const HttpClientOptions& options) {
   std::vector<HttpCall> calls;

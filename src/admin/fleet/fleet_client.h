@@ -31,6 +31,7 @@ struct FleetStatus {
   std::vector<AbsentServer> stopped;
   // The peer addresses of those `servers` that gossip does not reach, as with another peer protocol.
   std::set<std::string> split_addresses;
+  std::vector<nlohmann::json> moved_shards;  // Of /v1/shards. Only fetch_fleet_placement sets them.
 };
 
 // A request that only `node` accepts. Servers on different machines may advertise the same loopback address.
@@ -42,6 +43,8 @@ Result<std::vector<MemberSnapshot>> fetch_members(const HostPort& entry_address,
 
 // Fails only if the server at `entry_address` gives no member list.
 Result<FleetStatus> fetch_fleet_status(const HostPort& entry_address, const HttpClientOptions& options);
+// Likewise, with that server's directory of moved shards, if its release has one.
+Result<FleetStatus> fetch_fleet_placement(const HostPort& entry_address, const HttpClientOptions& options);
 
 // Returns the response of each running server. Moves the servers that give none to `fleet.unreachable`.
 std::vector<std::string> fetch_documents(FleetStatus& fleet, const std::string& target,

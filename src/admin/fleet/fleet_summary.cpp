@@ -18,7 +18,8 @@ using Kind = FleetProblem::Kind;
 
 constexpr size_t kMaxListedServers = 5;
 // In the order of FleetProblem::Kind.
-constexpr auto kKindNames = std::to_array<std::string_view>({"duplicate_name", "unreachable_seeds", "split"});
+constexpr auto kKindNames = std::to_array<std::string_view>(
+    {"duplicate_name", "unreachable_seeds", "split", "waiting", "duplicate_shard", "missing_shard"});
 
 std::string format_list(std::vector<std::string> items) {
   if (items.size() > kMaxListedServers) {
@@ -87,6 +88,71 @@ void find_split(const FleetStatus& fleet, std::vector<FleetProblem>& problems) {
 }
 
 // A field that another version of the server lacks counts as 0.
+void find_waiting_servers(const FleetStatus& fleet, std::vector<FleetProblem>& problems) {
+  std::vector<std::string> names;
+  for (const auto& [node, status] : fleet.servers) {
+    if (status.value("waiting", false)) names.push_back(node.name);
+  }
+  if (names.empty()) return;
+  problems.push_back(
+      {Kind::kWaiting, fmt::format("waiting: the tenants' ports of {} are closed; see waiting_for_seeds "
+                                   "or placement_failed in the log",
+                                   format_list(names))});
+}
+
+using ShardName = std::pair<std::string, std::string>;  // Of the tenant and the shard.
+
+// The latest home of each shard that has moved or is moving, unless it was removed on purpose.
+std::map<ShardName, std::string> list_expected_homes(const FleetStatus& fleet) {
+  std::vector<json> reports = fleet.moved_shards;
+  for (const RunningServer& server : fleet.servers) {
+    for (const json& move : server.status.value("moves", json::array()))
+      reports.push_back(
+          {{"tenant", move.at("tenant")}, {"shard", move.at("shard")}, {"node", move.at("from")}});
+    for (const json& shard : server.status.value("moved_shards", json::array())) {
+      // Release 0.4.0 does not say whether a shard was removed.
+      if (shard.contains("removed") || !shard.at("forwarded_from").is_null()) reports.push_back(shard);
+    }
+  }
+  std::ranges::sort(reports, {}, [](const json& report) {
+    return std::tuple(report.value("move_count", uint64_t{0}), report.value("revision", uint64_t{0}),
+                      report.value("removed", false));
+  });
+  std::map<ShardName, std::string> homes;
+  for (const json& report : reports) {
+    const ShardName name(report.at("tenant"), report.at("shard"));
+    homes[name] = report.at("node");
+    if (report.value("removed", false)) homes.erase(name);
+  }
+  return homes;
+}
+
+void find_shard_problems(const FleetStatus& fleet, std::vector<FleetProblem>& problems) {
+  std::map<ShardName, std::vector<std::string>> servers_by_shard;
+  for (const auto& [node, status] : fleet.servers) {
+    for (const json& tenant : status.at("tenants")) {
+      if (tenant.value("serving", true))
+        servers_by_shard[{tenant.at("name"), tenant.value("shard", node.name)}].push_back(node.name);
+    }
+  }
+  for (const auto& [name, servers] : servers_by_shard) {
+    if (servers.size() == 1) continue;
+    problems.push_back({Kind::kDuplicateShard,
+                        fmt::format("duplicate shard: {} serve shard {:?} of tenant {:?}",
+                                    format_list(servers), name.second, name.first),
+                        name.first});
+  }
+  for (const auto& [name, home] : list_expected_homes(fleet)) {
+    if (servers_by_shard.contains(name)) continue;
+    problems.push_back(
+        {Kind::kMissingShard,
+         fmt::format("missing shard: no running server serves shard {:?} of tenant {:?}, whose home is "
+                     "{:?}; start that server, give it the shard's table, or forget it",
+                     name.second, name.first, home),
+         name.first});
+  }
+}
+
 void add_shard(json& total, const RunningServer& server, const json& shard) {
   if (total.is_null()) total = {{"name", shard.at("name")}};
   total["nodes"].push_back(server.node.name);
@@ -137,6 +203,8 @@ std::vector<FleetProblem> find_problems(const FleetStatus& fleet) {
   find_duplicate_names(fleet, problems);
   find_unreachable_seeds(fleet, problems);
   find_split(fleet, problems);
+  find_waiting_servers(fleet, problems);
+  find_shard_problems(fleet, problems);
   return problems;
 }
 
@@ -154,7 +222,7 @@ std::vector<json> summarize_tenants(const FleetStatus& fleet, bool combines_shar
 
 json describe_membership(const FleetStatus& fleet) {
   json problems = json::array();
-  for (const auto& [kind, description] : find_problems(fleet))
+  for (const auto& [kind, description, tenant] : find_problems(fleet))
     problems.push_back({{"kind", kKindNames.at(static_cast<size_t>(kind))}, {"description", description}});
   return {{"unreachable", describe_absent_servers(fleet.unreachable)},
           {"stopped", describe_absent_servers(fleet.stopped)},

@@ -9,11 +9,21 @@
 namespace memtide {
 
 struct FleetProblem {
-  // A duplicate name is certain to be a fault. The others mean that the view of the fleet may be incomplete.
-  enum class Kind : uint8_t { kDuplicateName, kUnreachableSeeds, kSplit };
+  enum class Kind : uint8_t {
+    kDuplicateName,
+    kUnreachableSeeds,
+    kSplit,
+    kWaiting,
+    kDuplicateShard,
+    kMissingShard
+  };
+
+  // A duplicate is certain to be a fault. The others mean that the view of the fleet may be incomplete.
+  bool is_duplicate() const { return kind == Kind::kDuplicateName || kind == Kind::kDuplicateShard; }
 
   Kind kind = Kind::kSplit;
   std::string description;
+  std::string tenant;  // Of a duplicate or missing shard.
 };
 
 std::vector<FleetProblem> find_problems(const FleetStatus& fleet);

@@ -37,6 +37,7 @@ std::string_view find_obstacle(const json& tenant, const RunningServer& source, 
   if (!status.contains("free_bytes")) return "an earlier release";
   if (server.node.zone != source.node.zone || server.node.page_bytes != source.node.page_bytes)
     return "another zone or page_size";
+  if (status.value("waiting", false)) return "waiting for its seeds";
   if (status.at("draining") == true) return "drained";
   if (std::ranges::any_of(status.at("tenants"), is_shard) ||
       std::ranges::any_of(status.at("moves"), is_its_move))
@@ -50,7 +51,8 @@ std::string_view find_obstacle(const json& tenant, const RunningServer& source, 
 
 }  // namespace
 
-Result<std::vector<PlannedMove>> plan_evacuation(const RunningServer& source, const FleetStatus& fleet) {
+Result<std::vector<PlannedMove>> plan_evacuation(const RunningServer& source, const FleetStatus& fleet,
+                                                 const std::vector<PlannedMove>& refused_moves) {
   std::vector<json> tenants = source.status.at("tenants");
   std::ranges::stable_sort(tenants, std::greater(),
                            [&](const json& tenant) { return get_needed_bytes(tenant, source); });
@@ -75,7 +77,10 @@ Result<std::vector<PlannedMove>> plan_evacuation(const RunningServer& source, co
     const RunningServer* best = nullptr;
     std::map<std::string_view, size_t> obstacle_counts;
     for (const auto& [server, byte_count] : free_bytes) {
-      const std::string_view obstacle = find_obstacle(tenant, source, *server);
+      const std::string_view obstacle =
+          std::ranges::count(refused_moves, PlannedMove{name, server->node.name}) > 0
+              ? "has refused it"
+              : find_obstacle(tenant, source, *server);
       if (!obstacle.empty() || byte_count < needed_bytes) {
         ++obstacle_counts[obstacle.empty() ? "too little memory" : obstacle];
       } else if (best == nullptr || get_rank(server) > get_rank(best)) {

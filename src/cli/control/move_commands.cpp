@@ -75,14 +75,17 @@ Result<const RunningServer*> select_source(const ClientOptions& client, const Fl
                     fmt::join(names, ", "));
 }
 
-// Adds the result to `moves`, and returns the exit code.
-int send_move(ClientOptions client, const NodeIdentity& source, const MoveOptions& options, json& moves) {
+// Adds the result to `moves`, and returns the exit code. Sets `is_refused` if the destination has refused.
+int send_move(ClientOptions client, const NodeIdentity& source, const MoveOptions& options, json& moves,
+              bool* is_refused = nullptr) {
   json arguments{{"tenant", options.tenant}, {"to", options.destination}};
   if (options.listen) arguments["listen"] = to_string(*options.listen);
   client.http.timeout = options.timeout;
   const Result<json> result = send_command(client, source, "/v1/move", arguments);
-  if (!result && result.error().find("(HTTP 4") != std::string::npos)
+  if (!result && result.error().find("(HTTP 4") != std::string::npos) {
+    if (is_refused != nullptr) *is_refused = result.error().find("\" refuses: ") != std::string::npos;
     return report_error(kExitFailure, result.error());
+  }
   if (!result)
     return report_error(kExitNoResult,
                         result.error() + "; `memtide endpoints` shows whether the tenant has moved");
@@ -114,6 +117,31 @@ Result<FleetStatus> wait_for_moves(const ClientOptions& client, const std::strin
 int drain_server(const ClientOptions& client, const NodeIdentity& server, BorrowerLosses& losses) {
   const Result<json> response = send_command(client, server, "/v1/drain");
   return response ? wait_until_drained(client, server, losses) : report_error(kExitFailure, response.error());
+}
+
+// After a destination's refusal, it plans the remaining moves again. Returns the exit code.
+int send_planned_moves(const ClientOptions& client, const NodeIdentity& source,
+                       const EvacuateOptions& options, std::vector<PlannedMove> plan, json& moves) {
+  std::vector<PlannedMove> refused_moves;
+  while (!plan.empty()) {
+    const PlannedMove move = plan.front();
+    plan.erase(plan.begin());
+    bool is_refused = false;
+    const int exit_code =
+        send_move(client, source,
+                  {.tenant = move.tenant, .destination = move.destination, .timeout = options.move_timeout},
+                  moves, &is_refused);
+    if (exit_code == kExitSuccess) continue;
+    if (!is_refused) return exit_code;
+    refused_moves.push_back(move);
+    const Result<std::vector<PlannedMove>> next_plan =
+        wait_for_moves(client, source.name, options.move_timeout).and_then([&](const FleetStatus& fleet) {
+          return plan_evacuation(**find_server(fleet, source.name), fleet, refused_moves);
+        });
+    if (!next_plan) return report_server_error(kExitFailure, next_plan.error());
+    plan = *next_plan;
+  }
+  return kExitSuccess;
 }
 
 }  // namespace
@@ -166,11 +194,11 @@ int run_evacuate(const ClientOptions& client, const EvacuateOptions& options) {
   const DrainForecast forecast = forecast_drain(*fleet, source.status);
   int exit_code =
       forecast.needed_bytes <= forecast.idle_bytes ? drain_server(client, source.node, losses) : kExitSuccess;
-  for (const auto& [tenant, destination] : *plan) {
-    if (exit_code != kExitSuccess) break;
-    exit_code = send_move(client, source.node,
-                          {.tenant = tenant, .destination = destination, .timeout = options.move_timeout},
-                          result["moves"]);
+  if (exit_code == kExitSuccess) {
+    exit_code = send_planned_moves(client, source.node, options, *plan, result["moves"]);
+    if (exit_code == kExitFailure && result["moves"].empty() && source.status.at("draining") == false &&
+        send_command(client, source.node, "/v1/undrain"))
+      return report_error(exit_code, "no tenant has moved, and the server lends again");
   }
   if (exit_code == kExitSuccess) exit_code = drain_server(client, source.node, losses);
   if (exit_code == kExitSuccess) {

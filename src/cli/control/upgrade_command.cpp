@@ -41,16 +41,6 @@ std::string describe_unanswered_upgrade(const ClientOptions& client, const NodeI
   return fmt::format("the server runs release {} with its items", status->at("version").get<std::string>());
 }
 
-Result<json> upgrade_server(const ClientOptions& client, const ClientOptions& status_client,
-                            const NodeIdentity& server) {
-  return fetch_status(status_client, server).and_then([&](const json& status) {
-    return send_command(client, server, "/v1/upgrade").map_error([&](const std::string& error) {
-      return is_refusal(error) ? error
-                               : error + "; " + describe_unanswered_upgrade(status_client, server, status);
-    });
-  });
-}
-
 // Fails if a server that should be running does not answer, since an upgrade might then add to an outage.
 Result<std::vector<NodeIdentity>> list_fleet(const ClientOptions& client) {
   const Result<FleetStatus> fleet = fetch_fleet_status(client.admin_address, client.http);
@@ -86,10 +76,19 @@ int run_upgrade(const ClientOptions& client, bool is_fleet_wide) {
   if (!servers) return report_error(kExitNoResult, servers.error());
   json upgraded = json::array();
   std::string error;
+  int exit_code = kExitFailure;
   for (const NodeIdentity& server : *servers) {
-    const Result<json> result = upgrade_server(client, status_client, server);
+    const Result<json> status = fetch_status(status_client, server);
+    if (!status) {
+      error = status.error();
+      exit_code =
+          upgraded.empty() ? kExitNoResult : kExitFailure;  // The first means that nothing has changed.
+      break;
+    }
+    const Result<json> result = send_command(client, server, "/v1/upgrade");
     if (!result) {
       error = result.error();
+      if (!is_refusal(error)) error += "; " + describe_unanswered_upgrade(status_client, server, *status);
       break;
     }
     if (!client.prints_json) print_progress(server, describe_upgrade(*result));
@@ -103,7 +102,7 @@ int run_upgrade(const ClientOptions& client, bool is_fleet_wide) {
   if (error.empty()) return kExitSuccess;
   if (is_fleet_wide)
     error += fmt::format("; stopped after {} of {} servers", upgraded.size(), servers->size());
-  return report_error(kExitFailure, error);
+  return report_error(exit_code, error);
 }
 
 }  // namespace memtide

@@ -18,14 +18,11 @@ constexpr auto kFirstRereadDelay = std::chrono::milliseconds(20);
 constexpr auto kMaxRereadDelay = std::chrono::seconds(1);
 
 struct FleetAudit {
-  bool has_duplicate_name() const {
-    return std::ranges::count(problems, FleetProblem::Kind::kDuplicateName, &FleetProblem::kind) > 0;
-  }
+  bool has_duplicate() const { return std::ranges::any_of(problems, &FleetProblem::is_duplicate); }
   bool is_complete() const { return fleet.unreachable.empty() && problems.empty(); }
   // Gossip takes a moment to agree after a start, so a problem may pass as a mismatch may.
   bool may_change() const {
-    return !result.mismatches.empty() || has_duplicate_name() ||
-           (fleet.unreachable.empty() && !problems.empty());
+    return !result.mismatches.empty() || has_duplicate() || (fleet.unreachable.empty() && !problems.empty());
   }
 
   FleetStatus fleet;
@@ -49,7 +46,7 @@ std::set<std::string> list_unread_servers(const FleetAudit& audit) {
 }
 
 Result<FleetAudit> audit_fleet_once(const ClientOptions& client) {
-  return fetch_fleet_status(client.admin_address, client.http).and_then([&](FleetStatus fleet) {
+  return fetch_fleet_placement(client.admin_address, client.http).and_then([&](FleetStatus fleet) {
     const std::vector<std::string> ledgers = fetch_documents(fleet, "/v1/ledger", client.http);
     FleetAudit audit{.fleet = std::move(fleet)};
     audit.problems = find_problems(audit.fleet);
@@ -126,9 +123,9 @@ int run_audit(const ClientOptions& client, Duration settle_timeout) {
   if (!audit) return report_error(kExitNoResult, audit.error());
   Violations violations = audit->result.definite;
   violations.merge(audit->result.mismatches);
-  const int exit_code = !violations.empty() || audit->has_duplicate_name() ? kExitFailure
-                        : audit->is_complete()                             ? kExitSuccess
-                                                                           : kExitNoResult;
+  const int exit_code = !violations.empty() || audit->has_duplicate() ? kExitFailure
+                        : audit->is_complete()                        ? kExitSuccess
+                                                                      : kExitNoResult;
   print_text(client.prints_json ? format_audit_json(*audit, violations)
                                 : format_audit_text(*audit, violations, exit_code));
   return exit_code;

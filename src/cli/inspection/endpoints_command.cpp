@@ -34,7 +34,7 @@ std::string format_rows(const TenantEndpoints& endpoints) {
 }  // namespace
 
 int run_endpoints(const ClientOptions& client, const EndpointsOptions& options) {
-  const Result<FleetStatus> fleet = fetch_fleet_status(client.admin_address, client.http);
+  const Result<FleetStatus> fleet = fetch_fleet_placement(client.admin_address, client.http);
   if (!fleet) return report_error(kExitNoResult, fleet.error());
   const TenantEndpoints endpoints = list_endpoints(*fleet, options.tenant);
   const bool is_complete = endpoints.problems.empty();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/fleet/fleet_summary.h"
 #include "admin/reports.h"
 
 namespace memtide {
@@ -20,19 +21,6 @@ bool may_have_tenant(const ServerSummary& summary, const std::string& tenant) {
                               std::ranges::count(summary.tenant_names, tenant) > 0;
 }
 
-// The shards that a server has sent, received or is moving.
-std::set<std::pair<std::string, std::string>> list_moved_shards(const FleetStatus& fleet) {
-  std::set<std::pair<std::string, std::string>> shards;
-  for (const RunningServer& server : fleet.servers) {
-    for (const json& move : server.status.value("moves", json::array()))
-      shards.emplace(move.at("tenant"), move.at("shard"));
-    for (const json& shard : server.status.value("moved_shards", json::array())) {
-      if (!shard.at("forwarded_from").is_null()) shards.emplace(shard.at("tenant"), shard.at("shard"));
-    }
-  }
-  return shards;
-}
-
 }  // namespace
 
 TenantEndpoints list_endpoints(const FleetStatus& fleet, const std::string& tenant) {
@@ -44,20 +32,14 @@ TenantEndpoints list_endpoints(const FleetStatus& fleet, const std::string& tena
         continue;
       HostPort address = parse_host_port(shard.value("listen", "")).value_or(HostPort());
       if (is_wildcard(address.host)) address.host = parse_host_port(node.peer_address).value_or(address).host;
-      const std::string shard_name = shard.value("shard", node.name);
-      const auto [entry, is_new] =
-          endpoints.tenants[name].emplace(shard_name, ShardEndpoint{node.name, address});
-      if (!is_new)
-        endpoints.problems.push_back(fmt::format("both {:?} and {:?} report shard {:?} of tenant {:?}",
-                                                 entry->second.node, node.name, shard_name, name));
+      endpoints.tenants[name].emplace(shard.value("shard", node.name), ShardEndpoint{node.name, address});
     }
   }
-  for (const auto& [name, shard] : list_moved_shards(fleet)) {
-    const auto shards = endpoints.tenants.find(name);
-    if ((tenant.empty() || name == tenant) &&
-        (shards == endpoints.tenants.end() || !shards->second.contains(shard)))
-      endpoints.problems.push_back(
-          fmt::format("no running server serves shard {:?} of tenant {:?}", shard, name));
+  for (const FleetProblem& problem : find_problems(fleet)) {
+    // Servers that gossip does not reach have answered all the same.
+    if (problem.kind != FleetProblem::Kind::kSplit && problem.kind != FleetProblem::Kind::kDuplicateName &&
+        (tenant.empty() || problem.tenant.empty() || problem.tenant == tenant))
+      endpoints.problems.push_back(problem.description);
   }
   for (const auto* absent_servers : {&fleet.unreachable, &fleet.stopped}) {
     for (const auto& [member, error] : *absent_servers) {

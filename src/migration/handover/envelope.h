@@ -34,7 +34,7 @@ struct Envelope {
   void visit_state(auto& visit) {
     visit(process_id, release, pause_time, unix_clock_offset, config_files, worker_count, last_reload_failed,
           incarnation, max_page_count, arena_descriptor, transport, endpoints, admin_listeners, command,
-          foreign_descriptors, placements, forwarders, host_name, warming_records, usage_history);
+          foreign_descriptors, placements, forwarders, host_name, warming_records, usage_history, directory);
   }
 
   // All that the server owns.
@@ -95,6 +95,7 @@ struct Envelope {
   std::string host_name;                                      // Of HostDefaults.
   std::optional<std::vector<WarmingRecord>> warming_records;  // See WarmingFile::get_saved_records.
   std::string usage_history;                                  // As in its file.
+  std::string directory;                                      // The encoded DirectoryEntries.
 };
 
 }  // namespace memtide

@@ -124,11 +124,6 @@ void MoveDestination::receive_tenant(MoveChannel& channel, std::string_view offe
   apply_verdict(reception.get_move(), std::move(verdict), &channel, reception.take_restored_tenant());
 }
 
-void MoveDestination::abandon_arrival(MoveId id) {
-  const std::scoped_lock lock(mutex_);
-  abandoned_ids_.insert(id);
-}
-
 void MoveDestination::apply_verdict(const Move& move, std::optional<MoveVerdict> verdict,
                                     MoveChannel* channel, std::unique_ptr<ArrivingTenant> restored) {
   std::unique_ptr<MoveChannel> query_channel;
@@ -165,11 +160,13 @@ void MoveDestination::apply_verdict(const Move& move, std::optional<MoveVerdict>
 std::optional<MoveVerdict> MoveDestination::query_verdict(const Move& move,
                                                           std::unique_ptr<MoveChannel>& channel) {
   channel.reset();
-  Result<std::unique_ptr<MoveChannel>> connected = environment_.connect_peer(move.source_address);
-  if (!connected) {
-    const std::scoped_lock lock(mutex_);
-    return abandoned_ids_.erase(move.id) > 0 ? std::optional(MoveVerdict{Outcome::kAbandoned}) : std::nullopt;
-  }
+  if (!host_.has_caught_up()) return std::nullopt;
+  const std::optional<std::string> address = host_.find_source_address(move);
+  Result<std::unique_ptr<MoveChannel>> connected =
+      environment_.connect_peer(address.value_or(move.source_address));
+  if (!connected && address) return std::nullopt;
+  // A forgotten source may have kept the tenant and moved it elsewhere, so only its commit starts it here.
+  if (!connected) return MoveVerdict{host_.has_departure(move.id) ? Outcome::kAbandoned : Outcome::kAborted};
   channel = std::move(*connected);
   const TimePoint deadline = environment_.get_time() + environment_.get_timeouts().reply;
   const Result<MoveFrame> reply =

@@ -1,9 +1,7 @@
 // The destination's side of move_protocol.h. Thread-safe.
 #pragma once
 
-#include <mutex>
 #include <optional>
-#include <set>
 
 #include "migration/move/move_environment.h"
 
@@ -21,10 +19,6 @@ class MoveDestination {
   // For an arrival that an earlier process has recorded.
   void resolve_arrival(const Move& move) { apply_verdict(move, std::nullopt, nullptr, nullptr); }
 
-  // Makes an undecided arrival start empty if its source is unreachable. An operator has said that the source
-  // is gone for good.
-  void abandon_arrival(MoveId id);
-
  private:
   // Without a `verdict` from `channel`, it asks for one. `restored` is null unless it has the snapshot.
   void apply_verdict(const Move& move, std::optional<MoveVerdict> verdict, MoveChannel* channel,
@@ -34,8 +28,6 @@ class MoveDestination {
 
   MoveEnvironment& environment_;
   PlacementHost& host_;
-  std::mutex mutex_;
-  std::set<MoveId> abandoned_ids_;
 };
 
 }  // namespace memtide

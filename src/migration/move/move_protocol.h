@@ -20,7 +20,8 @@
 // has erased that record.
 //
 // A destination that has recorded the arrival and loses the connection, or restarts, repeats kQuery until it
-// has the verdict. It never decides by a timeout. So at most one server serves, and only the latest state.
+// has the verdict. It never decides by a timeout, and without its source it can only abort. So at most one
+// server serves, and only the latest state.
 #pragma once
 
 #include <cstdint>

@@ -242,6 +242,7 @@ MoveVerdict MoveSource::get_verdict(MoveId id) {
     const std::scoped_lock lock(mutex_);
     if (const auto found = departures_.find(id); found != departures_.end()) return found->second.verdict;
   }
+  if (!host_.has_caught_up()) return {Outcome::kUndecided};
   return {host_.has_departure(id) ? Outcome::kAbandoned : Outcome::kAborted};
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -33,14 +34,17 @@ struct Move {
 
 class PlacementHost {
  public:
+  // False while the records may be outdated. The server then neither gives nor asks for a verdict.
+  virtual bool has_caught_up() = 0;
+
   // The source's side.
 
-  // Syncs a record with which this server, after a restart, forwards and never serves the tenant. The running
-  // tenant is not affected. After an error the record may or may not exist.
+  // Syncs a record with which this server, after a restart, forwards and never serves the tenant, also if it
+  // has lost its disk. The running tenant is not affected. After an error the record may or may not exist.
   virtual Result<> record_departure(const Move& move) = 0;
-  // Durably restores the placement before record_departure. Succeeds if there is no such record.
+  // Restores the placement before record_departure. Succeeds if there is no such record.
   virtual Result<> erase_departure(const Move& move) = 0;
-  // True if that record exists, or may exist on disk.
+  // True if that record has outlasted the move, here or by the fleet's directory.
   virtual bool has_departure(MoveId id) = 0;
   // After a success, no request of the tenant runs or is acknowledged until one of the next two is called.
   // After an error the tenant serves, and the call may be repeated.
@@ -60,6 +64,8 @@ class PlacementHost {
   // Syncs a record of an undecided arrival. A server that starts with it neither serves the tenant nor holds
   // pages for it, and calls MoveService::resolve_arrival.
   virtual Result<> record_arrival(const Move& move) = 0;
+  // The source's present peer address. Returns nothing if an operator has forgotten that server.
+  virtual std::optional<std::string> find_source_address(const Move& move) = 0;
   // Removes the tenant if it has been admitted, and durably restores the placement before record_arrival.
   virtual Result<> discard_arrival(const Move& move) = 0;
   // Serves the admitted tenant, with its configured size. It is inside the pause, so it uses no disk.

@@ -29,7 +29,6 @@ class MoveService final : private MoveEnvironment {
   Result<MoveSummary> move_tenant(Move move);
   // As in MoveDestination, but it returns at once.
   void resolve_arrival(Move move);
-  void abandon_arrival(MoveId id) { destination_.abandon_arrival(id); }
   // Makes the present and all later moves fail soon. An undecided arrival keeps its record.
   void cancel();
 

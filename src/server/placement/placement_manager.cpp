@@ -2,13 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
 #include <thread>
 
 #include "base/log.h"
 #include "base/random.h"
-#include "base/system/file.h"
 #include "base/units.h"
 #include "config/resource_limits.h"
+#include "server/placement/directory_sync.h"
 #include "server/placement/held_clients.h"
 
 namespace memtide {
@@ -20,25 +22,33 @@ using Context = ControlLoop::Context;
 constexpr Duration kExchangeInterval = std::chrono::seconds(10);
 // For the connections that were within a value at the commit.
 constexpr Duration kPartialValueTimeout = std::chrono::seconds(30);
-// After a move, for the clients that have been idle.
-constexpr Duration kSpareConnectionTimeout = std::chrono::seconds(5);
 // A tenant that waits for a silent lender stops later.
 constexpr Duration kStopTimeout = std::chrono::seconds(10);
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(2);
 
-// The seeds, and the homes of the shards that this server has had.
-std::vector<std::string> list_informed_peers(const NodeConfig& node, const PlacementRecords& records) {
-  std::set<std::string> addresses;
-  for (const HostPort& seed : node.seeds) addresses.insert(to_string(seed));
-  for (const auto& [id, placement] : records.placements) addresses.insert(placement.location.peer_address);
-  addresses.erase(to_string(node.peer_advertise));
-  addresses.erase(to_string(node.peer_listen));
-  return {addresses.begin(), addresses.end()};
+// Between the attempts to catch up, unless a server joins or starts an exchange itself.
+constexpr Duration kMinCatchUpInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxCatchUpInterval = std::chrono::seconds(3);
+constexpr Duration kCatchUpPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kWaitLogInterval = std::chrono::seconds(10);
+// A move's majority gets further attempts for this long.
+constexpr Duration kReplicationRetryTime = std::chrono::seconds(3);
+constexpr Duration kReplicationRetryInterval = std::chrono::milliseconds(200);
+
+PlacementSnapshot::Shard describe_location(const ShardLocation& location) {
+  return {.tenant = location.id.tenant,
+          .shard = location.id.shard,
+          .node = location.node,
+          .move_count = location.move_count,
+          .revision = location.address_revision,
+          .is_removed = location.is_removed};
 }
 
-void log_learned_location(const ShardLocation& location) {
-  log_event(LogLevel::kInfo, "move_learned", "tenant={:?} shard={:?} node={:?}", location.id.tenant,
-            location.id.shard, location.node);
+std::vector<MemberSnapshot> list_other_members(ControlLoop& control) {
+  std::vector<MemberSnapshot> members =
+      control.run_task([](const Context& context) { return context.tracker.get_members(); });
+  members.erase(members.begin());
+  return members;
 }
 
 void log_failure(const Result<>& result, const char* action) {
@@ -48,55 +58,32 @@ void log_failure(const Result<>& result, const char* action) {
 
 }  // namespace
 
-Result<InitialPlacement> load_initial_placement(const Config& file,
-                                                const std::filesystem::path& config_path) {
-  InitialPlacement initial{.path = get_state_path(file, config_path, "placement"), .file = file};
-  const Result<PlacementRecords> saved = load_placements(initial.path, file.node.name);
-  if (!saved) return tl::unexpected(saved.error());
-  PlacementRecords& records = initial.records = *saved;
-  records.adopt_config(file);
-  // A server that has lost its files depends on an answer, so it asks twice.
-  std::error_code ignored;
-  const int attempt_count =
-      std::filesystem::exists(get_state_path(file, config_path, "state"), ignored) ? 1 : 2;
-  for (int attempt = 0; attempt < attempt_count && !initial.directory->has_exchanged(); ++attempt)
-    initial.directory->fetch_locations(file.node, list_informed_peers(file.node, records));
-  const Config config = records.override_config(file).value_or(file);
-  for (const ShardLocation& location : initial.directory->list_locations()) {
-    if (!records.arrivals.contains(location.id.tenant) && records.adopt_location(location, config))
-      log_learned_location(location);
-  }
-  for (auto& [id, placement] : records.placements) {
-    ShardLocation& location = placement.location;
-    if (location.node != file.node.name || location.peer_address == to_string(file.node.peer_advertise))
-      continue;
-    location.peer_address = to_string(file.node.peer_advertise);
-    ++location.address_revision;
-    location.signature = location.compute_signature(placement.secret);
-  }
-  initial.needs_save = records.placements != saved->placements;
-  return initial;
-}
-
 PlacementManager::PlacementManager(ControlLoop& control, std::shared_ptr<const Config> config,
                                    InitialPlacement initial, const std::vector<SavedForwarder>& forwarders)
     : control_(control),
-      path_(std::move(initial.path)),
+      connector_(
+          *control.run_task([](const Context& context) { return &context.transport.get_connector(); })),
+      directory_file_(std::make_shared<ReplacedFile>(
+          get_state_path(initial.file, initial.config_path, "directory"), "directory")),
+      records_file_(get_state_path(initial.file, initial.config_path, "placement"), "placement"),
       directory_(std::move(initial.directory)),
       forwarding_(control, *directory_, initial.file.node.name),
-      file_(std::move(initial.file)),
+      file_(initial.records.apply_default_shards(std::move(initial.file))),
       records_(std::move(initial.records)),
-      needs_save_(initial.needs_save),
-      saved_text_(needs_save_ ? "" : format_placements(records_, file_.node.name)),
+      saved_records_(std::move(initial.saved_records)),
+      is_new_name_(initial.is_new_name),
+      has_caught_up_(initial.has_caught_up),
       config_(std::move(config)) {
-  control_.run_task([&](const Context& context) {
-    context.transport.set_channel_handler(
-        Channel::kPlacement, [directory = directory_](TcpSocket socket, PeerSession session) {
-          const auto executor = socket.get_executor();
-          spawn_task(executor, directory->answer_exchange(std::move(socket), std::move(session)));
-        });
-  });
+  recovery_->set_operator_key(file_.node.operator_key);
   publish_state();
+  control_.run_task([&](const Context& context) {
+    context.transport.set_channel_handler(Channel::kPlacement, [directory = directory_, recovery = recovery_](
+                                                                   TcpSocket socket, PeerSession session) {
+      const auto executor = socket.get_executor();
+      spawn_task(executor,
+                 answer_directory_exchange(directory, recovery, std::move(socket), std::move(session)));
+    });
+  });
   for (const SavedForwarder& saved : forwarders) {
     const ShardId id{saved.tenant, saved.shard};
     if (const Result<> prepared = forwarding_.prepare_forwarder(id); !prepared)
@@ -106,7 +93,65 @@ PlacementManager::PlacementManager(ControlLoop& control, std::shared_ptr<const C
         id, placement != nullptr ? placement->old_address.value_or(TenantConfig()) : TenantConfig(),
         adopt_listeners(saved.listeners), saved.relays);
   }
-  update_forwarders();
+  sync_records();
+  // A file under a new name must have the ports that the server takes over from an earlier name.
+  if (has_caught_up_ || !is_new_name_) directory_->start_saving(directory_file_, file_.node.name);
+  if (has_caught_up_) {
+    log_ignored_tables();
+  } else {
+    catch_up_thread_ = std::jthread([this, members = initial.saved_members](const std::stop_token& stop) {
+      wait_for_majority(stop, members);
+    });
+  }
+}
+
+void PlacementManager::wait_for_majority(const std::stop_token& stop,
+                                         const std::optional<std::vector<std::string>>& members) {
+  pthread_setname_np(pthread_self(), "catch-up");
+  const auto count_members = [&] {
+    return std::ranges::count_if(list_other_members(control_), &MemberSnapshot::is_member);
+  };
+  TimePoint log_time = Clock::now() + kMaxCatchUpInterval;
+  for (Duration interval = kMinCatchUpInterval; !stop.stop_requested() && !has_caught_up_;
+       interval = std::min(2 * interval, kMaxCatchUpInterval)) {
+    const auto member_count = count_members();
+    DirectoryQuorum quorum(directory_, {get_config()->node, members}, ExchangeGoal::kMerge);
+    try {
+      quorum.run_round(connector_, stop);
+    } catch (const std::exception& error) {  // The system refused a descriptor.
+      log_failure(make_error("{}", error.what()), "ask the seeds");
+    }
+    for (const TimePoint deadline = Clock::now() + interval;
+         !quorum.has_majority() && !stop.stop_requested() && Clock::now() < deadline &&
+         count_members() <= member_count;)
+      std::this_thread::sleep_for(kCatchUpPollInterval);
+    if (quorum.has_majority()) {
+      const std::scoped_lock lock(mutex_);
+      finish_catch_up();
+    } else if (Clock::now() >= log_time) {
+      log_time = Clock::now() + kWaitLogInterval;
+      log_event(
+          LogLevel::kWarning, "waiting_for_seeds", "cause={:?} action={:?}",
+          "the server opens its tenants' ports once it knows which shards have moved; " +
+              quorum.describe_missing_peers(),
+          "start them, correct `seeds` and reload, or run `memtide reload --force` if no shard has left");
+    }
+  }
+}
+
+void PlacementManager::finish_catch_up() {
+  if (has_caught_up_) return;
+  catch_up_records(records_, *directory_, file_, is_new_name_);
+  file_ = records_.apply_default_shards(std::move(file_));
+  has_caught_up_ = true;
+  log_failure(apply_config(/*must_fit=*/false), "open the tenants' ports");
+  sync_records();
+  if (is_new_name_) directory_->start_saving(directory_file_, file_.node.name);
+  log_event(LogLevel::kInfo, "caught_up", "tenants={}", config_->tenants.size());
+  log_ignored_tables();
+}
+
+void PlacementManager::log_ignored_tables() const {
   if (const std::string ignored = describe_ignored_tables(file_); !ignored.empty())
     log_event(LogLevel::kInfo, "tenant_elsewhere", "message={:?}", ignored);
 }
@@ -120,43 +165,31 @@ PlacementSnapshot PlacementManager::get_snapshot() const {
   std::map<ShardId, ForwardingCounters> counters = forwarding_.get_counters();
   const std::scoped_lock lock(snapshot_mutex_);
   PlacementSnapshot snapshot = snapshot_;
+  snapshot.is_waiting = !has_caught_up_ || has_closed_ports(*config_);
   for (PlacementSnapshot::Shard& shard : snapshot.shards)
     shard.forwarding = counters[{shard.tenant, shard.shard}];
   return snapshot;
 }
 
-std::vector<MoveId> PlacementManager::run_due_work() {
+void PlacementManager::run_due_work() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock) return {};
+  if (!lock || !has_caught_up_) return;
   const TimePoint now = Clock::now();
   release_partial_values(now);
-  if (departures_.empty() && now >= spare_deadline_) forwarding_.close_spare_connections();
-  if (const uint64_t digest = directory_->get_digest(); std::exchange(adopted_digest_, digest) != digest) {
-    change_time_ = now;
-    adopt_locations();
-  }
   if (needs_apply_) log_failure(apply_config(/*must_fit=*/false), "apply the placement records");
+  if (recovery_->restore_secrets(records_) || directory_->get_digest() != adopted_digest_) sync_records();
   update_forwarders();
-  if (needs_save_) log_failure(save_records(), "save the placement file");
+  records_file_.retry_save();
+  directory_file_->retry_save();
   exchange_with_random_member(now);
-  std::vector<MoveId> abandoned_ids;
-  for (const auto& [tenant, arrival] : records_.arrivals) {
-    const auto members =
-        control_.run_task([](const Context& context) { return context.tracker.get_forgotten_members(); });
-    if (std::ranges::count(members, arrival.move.source_name,
-                           [](const MemberSnapshot& member) { return member.node.name; }) > 0)
-      abandoned_ids.push_back(arrival.move.id);
-  }
-  return abandoned_ids;
+  offer_due_secrets(now);
 }
 
 void PlacementManager::exchange_with_random_member(TimePoint now) {
   const bool has_exchanged = directory_->has_exchanged();
   if (has_exchanged && adopted_digest_ == 0) return;
   if (now < next_exchange_time_ && (!has_exchanged || now >= change_time_ + kExchangeInterval)) return;
-  std::vector<MemberSnapshot> members =
-      control_.run_task([](const Context& context) { return context.tracker.get_members(); });
-  members.erase(members.begin());
+  std::vector<MemberSnapshot> members = list_other_members(control_);
   std::erase_if(members, [&](const MemberSnapshot& member) {
     return !member.is_member() || member.node.page_bytes != file_.node.page_bytes;
   });
@@ -170,8 +203,11 @@ void PlacementManager::exchange_with_random_member(TimePoint now) {
 Result<Move> PlacementManager::start_departure(const std::string& tenant, const NodeIdentity& destination,
                                                const std::optional<HostPort>& listen) {
   const std::scoped_lock lock(mutex_);
-  if (is_moving(tenant)) return make_error("tenant {:?} is moving already", tenant);
-  adopt_locations();
+  if (!has_caught_up_) return make_error("the server waits for its seeds");
+  if (list_moving_tenants().contains(tenant)) return make_error("tenant {:?} is moving already", tenant);
+  if (Result<> has_space = directory_->check_free_space(); !has_space)
+    return tl::unexpected(has_space.error());
+  sync_records();
   const Result<Config> config = records_.override_config(file_);
   if (!config) return tl::unexpected(config.error());
   const TenantConfig* running = config->find_tenant(tenant);
@@ -194,24 +230,25 @@ Result<Move> PlacementManager::start_departure(const std::string& tenant, const 
                       tenant);
   const ShardId id{tenant, moved.shard};
   const ShardPlacement* known = records_.find_placement(id);
-  ShardPlacement placement{.location = {.id = id,
-                                        .move_count = (known != nullptr ? known->location.move_count : 0) + 1,
-                                        .node = destination.name,
-                                        .peer_address = destination.peer_address},
-                           .secret = known != nullptr ? known->secret : "",
+  ShardPlacement placement{.secret = known != nullptr ? known->secret : "",
                            .is_configured = find_shard(file_, id) != nullptr,
-                           .old_address = select_old_address(*running)};
+                           .old_address = select_old_address(*running, stays_on_machine)};
   if (placement.secret.empty())
     placement.secret = fmt::format("{:016x}{:016x}", generate_secret(), generate_secret());
-  placement.location.signature = placement.location.compute_signature(placement.secret);
-  // Its clients' bytes would be the tenant's only plaintext on the network.
-  if (moved.tls && !stays_on_machine) placement.old_address->unix_socket.clear();
+  ShardLocation pending = directory_->find_location(id);
+  pending.node = node.name;
+  pending.peer_address = move.source_address;
+  pending.raise_revision(placement.secret);
+  pending.pending_move = {.node = destination.name, .peer_address = destination.peer_address};
+  pending.pending_move->signature = pending.commit_pending_move().compute_signature(placement.secret);
+  placement.location = pending.commit_pending_move();
   TenantOffer offer{placement.location, placement.secret, node.zone, format_tenant(moved),
                     listen.has_value()};
   offer.authorization = offer.compute_authorization(node.operator_key);
   move.settings = encode_state(offer);
   return forwarding_.prepare_forwarder(id).map([&] {
-    departures_[tenant] = {.destination = destination.name, .placement = placement};
+    departures_[tenant] = {
+        .destination = destination.name, .pending_location = pending, .placement = placement};
     publish_state();
     return move;
   });
@@ -220,13 +257,9 @@ Result<Move> PlacementManager::start_departure(const std::string& tenant, const 
 MoveReport PlacementManager::finish_departure(const std::string& tenant) {
   const std::scoped_lock lock(mutex_);
   const Departure& departure = departures_.at(tenant);
-  spare_deadline_ = Clock::now() + kSpareConnectionTimeout;
   MoveReport result{.shard = departure.placement.location.id.shard, .listen = departure.new_listen};
-  // The server is stopping, and its record of the departure must outlast any later write.
-  if (departure.is_recorded && !departure.has_left) return result;
   departures_.erase(tenant);
-  adopted_digest_ = 0;
-  publish_state();
+  sync_records();
   return result;
 }
 
@@ -239,24 +272,36 @@ std::vector<Move> PlacementManager::list_undecided_arrivals() {
 }
 
 Result<std::vector<std::string>> PlacementManager::stop_forwarding(const std::string& tenant) {
-  const std::scoped_lock lock(mutex_);
-  const PlacementRecords previous = records_;
+  std::unique_lock lock(mutex_);
+  if (Result<> is_idle = check_idle(); !is_idle) return tl::unexpected(is_idle.error());
+  sync_records();
   std::vector<std::string> addresses;
+  for (const uint16_t port : release_lost_ports(records_, *directory_, file_.node, tenant))
+    addresses.push_back(to_string(HostPort{get_tenant_host(file_.node), port}));
   for (auto& [id, placement] : records_.placements) {
     if (!placement.old_address || (!tenant.empty() && tenant != id.tenant)) continue;
     addresses.push_back(to_string(placement.old_address->listen));
     placement.old_address.reset();
   }
-  if (const Result<> saved = check_idle().and_then([&] { return save_records(); }); !saved) {
-    records_ = previous;
-    return tl::unexpected(saved.error());
-  }
-  update_forwarders();
-  publish_state();
+  sync_records(/*announces=*/false);
+  announce_directory();
+  lock.unlock();
+  if (const Result<> saved = records_file_.wait_for_save(); !saved)
+    return make_error("the addresses are closed, but may forward again after a restart: {}", saved.error());
   return addresses;
 }
 
-Result<Config> PlacementManager::derive_config(const Config& file) const {
+size_t PlacementManager::forget_server(const std::string& node) {
+  const std::scoped_lock lock(mutex_);
+  const size_t shard_count = node == file_.node.name ? 0 : mark_shards_removed(*directory_, node);
+  sync_records();
+  if (shard_count > 0) announce_directory();
+  return shard_count;
+}
+
+Result<Config> PlacementManager::derive_config(const Config& loaded_file) const {
+  if (!has_caught_up_) return close_tenant_ports(loaded_file, records_);
+  const Config file = records_.apply_default_shards(loaded_file);
   for (const Config* side : {&file, &file_}) {
     for (const TenantConfig& tenant : side->tenants) {
       const TenantConfig* other = (side == &file ? file_ : file).find_tenant(tenant.name);
@@ -275,23 +320,23 @@ Result<Config> PlacementManager::derive_config(const Config& file) const {
 }
 
 void PlacementManager::adopt_config(Config file, std::shared_ptr<const Config> config) {
-  file_ = std::move(file);
+  file_ = records_.apply_default_shards(std::move(file));
+  recovery_->set_operator_key(file_.node.operator_key);
   {
     const std::scoped_lock lock(snapshot_mutex_);
     config_ = std::move(config);
   }
   needs_apply_ = false;
-  records_.adopt_config(file_);
-  adopt_locations();
-  publish_state();
-  update_forwarders();
-  log_failure(save_records(), "save the placement file");
+  if (has_caught_up_) records_.adopt_config(file_);
+  sync_records();
+  log_failure(records_file_.wait_for_save(), "save the placement file");
 }
 
 std::string PlacementManager::describe_ignored_tables(const Config& file) const {
+  const Config tables = records_.apply_default_shards(file);
   std::vector<std::string> descriptions;
   for (const auto& [id, placement] : records_.placements) {
-    if (placement.location.node != file.node.name && find_shard(file, id) != nullptr)
+    if (placement.location.node != file.node.name && find_shard(tables, id) != nullptr)
       descriptions.push_back(
           fmt::format("tenant {:?} has moved to {:?}", id.tenant, placement.location.node));
   }
@@ -301,6 +346,7 @@ std::string PlacementManager::describe_ignored_tables(const Config& file) const 
 }
 
 Result<> PlacementManager::check_idle() const {
+  if (!has_caught_up_) return make_error("the server waits for its seeds; see waiting_for_seeds in the log");
   if (needs_apply_)
     return make_error("a moved tenant has not started or stopped yet; see placement_failed in the log");
   if (departures_.empty() && admissions_.empty()) return {};
@@ -312,33 +358,67 @@ std::string PlacementManager::format_records() const {
   return records_.empty() ? "" : format_placements(records_, file_.node.name);
 }
 
-Result<> PlacementManager::record_departure(const Move& move) {
-  forwarding_.open_spare_connections(move.destination_address, control_.run_task([&](const Context& context) {
-    return context.tenants.find_tenant(move.tenant)->get_connection_counters().open_connections;
-  }));
-  const std::scoped_lock lock(mutex_);
-  Departure& departure = departures_.at(move.tenant);
-  departure.placement.departure_id = move.id;
-  departure.is_recorded = true;
-  return save_records();
+Result<> PlacementManager::wait_until_replicated() {
+  QuorumPeers peers{.node = get_config()->node, .members = std::vector<std::string>()};
+  for (const MemberSnapshot& member : list_other_members(control_))
+    peers.members->push_back(member.node.peer_address);
+  if (Result<> saved = records_file_.wait_for_save(); !saved) return saved;
+  DirectoryQuorum quorum(directory_, std::move(peers), ExchangeGoal::kSave);
+  try {
+    for (const TimePoint deadline = Clock::now() + kReplicationRetryTime; !quorum.run_round(connector_);
+         std::this_thread::sleep_for(kReplicationRetryInterval)) {
+      if (Clock::now() >= deadline)
+        return make_error("too few servers have saved the move: {}", quorum.describe_missing_peers());
+    }
+  } catch (const std::exception& error) {  // The system refused a descriptor.
+    return make_error("cannot ask the seeds to save the move: {}", error.what());
+  }
+  return {};
 }
 
-Result<> PlacementManager::erase_departure(const Move& move) {
-  const std::scoped_lock lock(mutex_);
-  Departure& departure = departures_.at(move.tenant);
-  if (!std::exchange(departure.is_recorded, false)) return {};
-  return save_records().map_error([&](const std::string& error) {
-    departure.is_recorded = true;
-    return error;
+Result<> PlacementManager::record_departure(const Move& move) {
+  const uint64_t connection_count = control_.run_task([&](const Context& context) {
+    return context.tenants.find_tenant(move.tenant)->get_connection_counters().open_connections;
   });
+  if (Result<> has_descriptors = forwarding_.check_descriptors(connection_count); !has_descriptors)
+    return has_descriptors;
+  std::unique_lock lock(mutex_);
+  Departure& departure = departures_.at(move.tenant);
+  ShardPlacement& committed = departure.placement;
+  committed.departure_id = committed.location.move_id = departure.pending_location.pending_move.value().id =
+      move.id;
+  ShardPlacement& placement = records_.placements[committed.location.id];
+  placement.location = departure.pending_location;
+  placement.secret = committed.secret;
+  placement.is_configured = committed.is_configured;
+  sync_records(/*announces=*/false);
+  lock.unlock();
+  return wait_until_replicated();
+}
+
+// This server's disk or any other's suffices for the next process to see that the move has ended. If all of
+// them fail, that process gives the shard to the destination, so there are still no two homes.
+Result<> PlacementManager::erase_departure(const Move& move) {
+  std::unique_lock lock(mutex_);
+  const auto entry = records_.placements.find(departures_.at(move.tenant).pending_location.id);
+  if (entry == records_.placements.end() || !entry->second.location.pending_move) return {};
+  entry->second.location.pending_move.reset();
+  entry->second.location.raise_revision(entry->second.secret);
+  sync_records();
+  lock.unlock();
+  log_failure(records_file_.wait_for_save(), "record that the move has failed");
+  return {};
 }
 
 bool PlacementManager::has_departure(MoveId id) {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(records_.placements,
                              [&](const auto& entry) { return entry.second.departure_id == id; }) ||
-         std::ranges::any_of(departures_, [&](const auto& entry) {
-           return entry.second.is_recorded && entry.second.placement.departure_id == id;
+         std::ranges::count(directory_->list_entries().locations, id, &ShardLocation::move_id) > 0 ||
+         std::ranges::any_of(records_.arrivals, [&](const auto& entry) {  // From a source of release 0.4.0.
+           const ShardLocation& location = entry.second.placement.location;
+           return entry.second.move.id == id &&
+                  directory_->find_location(location.id).signature == location.signature;
          });
 }
 
@@ -353,7 +433,6 @@ void PlacementManager::forward_clients(const Move& move) {
   Departure& departure = departures_.at(move.tenant);
   const ShardId id = departure.placement.location.id;
   const TenantConfig& address = departure.placement.old_address.value();
-  departure.has_left = true;
   departure.new_listen = move.endpoints;
   records_.placements[id] = departure.placement;
   (moving_tenants_[move.tenant] = *config_->find_tenant(move.tenant)).is_moving = true;
@@ -367,7 +446,7 @@ void PlacementManager::forward_clients(const Move& move) {
       !address.unix_socket.empty() || is_same_machine(move.source_address, move.destination_address));
   departure.endpoint = std::move(clients.endpoint);
   forwarding_.start_forwarding(id, address, sockets, std::move(clients.relays));
-  exchange_directory(list_informed_peers(file_.node, records_));
+  announce_directory();
 }
 
 void PlacementManager::remove_tenant(const Move& move) {
@@ -389,14 +468,16 @@ void PlacementManager::remove_tenant(const Move& move) {
 
 Result<std::string> PlacementManager::admit_tenant(const Move& move, uint32_t page_count) {
   const std::scoped_lock lock(mutex_);
+  if (!has_caught_up_) return make_error("it waits for its seeds");
   const auto previous = admissions_.find(move.tenant);
   const bool is_repeated = previous != admissions_.end() && previous->second.move.id == move.id;
-  if (!is_repeated && is_moving(move.tenant))
+  if (!is_repeated && list_moving_tenants().contains(move.tenant))
     return make_error("a tenant {:?} is moving there already", move.tenant);
   TenantOffer offer;
   Result<TenantConfig> tenant = decode_state(move.settings, offer).and_then([&] {
-    return is_repeated ? moving_tenants_.at(move.tenant)
-                       : place_tenant(move, offer, file_, *config_, records_);
+    return is_repeated
+               ? moving_tenants_.at(move.tenant)
+               : place_tenant(move, offer, file_, *config_, records_, directory_->find_ports(file_.node));
   });
   if (!tenant) return tl::unexpected(tenant.error());
   const ShardId& id = offer.location.id;
@@ -405,6 +486,7 @@ Result<std::string> PlacementManager::admit_tenant(const Move& move, uint32_t pa
                    .secret = offer.secret,
                    .is_configured = find_shard(file_, id) != nullptr}};
   if (!arrival.placement.is_configured) arrival.placement.settings = format_tenant(*tenant);
+  arrival.placement.location.move_id = move.id;
   arrival.move.settings.clear();
   arrival.move.endpoints = to_string(tenant->listen);
 
@@ -428,9 +510,32 @@ Result<std::string> PlacementManager::admit_tenant(const Move& move, uint32_t pa
 }
 
 Result<> PlacementManager::record_arrival(const Move& move) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   records_.arrivals[move.tenant] = admissions_.at(move.tenant);
-  return save_records();
+  sync_records(/*announces=*/false);
+  lock.unlock();
+  return wait_until_replicated();
+}
+
+std::optional<std::string> PlacementManager::find_source_address(const Move& move) {
+  const auto is_source = [&](const MemberSnapshot& member) { return member.node.name == move.source_name; };
+  std::vector<MemberSnapshot> members = list_other_members(control_);
+  std::erase_if(members, std::not_fn(is_source));
+  // Its record of an earlier address is forgotten too, without an operator.
+  if (!members.empty()) {
+    return std::ranges::max(members, {},
+                            [&](const MemberSnapshot& member) {
+                              return std::pair(member.is_member(),
+                                               member.node.peer_address == move.source_address);
+                            })
+        .node.peer_address;
+  }
+  const bool is_forgotten = std::ranges::any_of(
+      control_.run_task([](const Context& context) { return context.tracker.get_forgotten_members(); }),
+      [&](const MemberSnapshot& member) {
+        return is_source(member) && member.node.peer_address == move.source_address;
+      });
+  return is_forgotten ? std::nullopt : std::optional(move.source_address);
 }
 
 Result<> PlacementManager::discard_arrival(const Move& move) {
@@ -445,10 +550,9 @@ Result<> PlacementManager::discard_arrival(const Move& move) {
     admissions_.erase(admission);
     moving_tenants_.erase(move.tenant);
   }
-  adopted_digest_ = 0;
-  // A record that stays on the disk is harmless: the source repeats that the move has not committed.
-  log_failure(save_records(), "save the placement file");
   log_failure(apply_config(/*must_fit=*/false), "remove the arriving tenant");
+  // A record that stays on the disk is harmless: the source repeats that the move has not committed.
+  sync_records();
   return {};
 }
 
@@ -467,7 +571,7 @@ void PlacementManager::open_endpoint(const Move& move) {
 }
 
 Result<> PlacementManager::confirm_arrival(const Move& move) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (const auto recorded = records_.arrivals.find(move.tenant);
       recorded != records_.arrivals.end() && recorded->second.move.id == move.id) {
     const Arrival arrival = recorded->second;
@@ -482,11 +586,13 @@ Result<> PlacementManager::confirm_arrival(const Move& move) {
   }
   const auto admission = admissions_.find(move.tenant);
   if (admission == admissions_.end() || admission->second.move.id != move.id) return {};
-  if (Result<> saved = save_records(); !saved) return saved;
-  admissions_.erase(admission);
-  adopted_digest_ = 0;
-  publish_state();
-  exchange_directory(list_informed_peers(file_.node, records_));
+  sync_records();
+  lock.unlock();
+  if (Result<> saved = records_file_.wait_for_save(); !saved) return saved;
+  lock.lock();
+  admissions_.erase(move.tenant);
+  sync_records(/*announces=*/false);
+  announce_directory();
   return {};
 }
 
@@ -518,23 +624,32 @@ Result<> PlacementManager::apply_config(bool must_fit, const ListeningSockets& s
       });
 }
 
-// After a failure, the file has the saved text unless the failure followed the rename.
-Result<> PlacementManager::save_records() {
-  PlacementRecords durable = records_;
-  for (const auto& [tenant, departure] : departures_) {
-    if (departure.is_recorded) durable.placements[departure.placement.location.id] = departure.placement;
+void PlacementManager::sync_records(bool announces) {
+  if (!has_caught_up_) return;
+  const uint64_t digest = directory_->get_digest();
+  if (std::exchange(adopted_digest_, digest) != digest) change_time_ = Clock::now();
+  const std::set<std::string> moving_tenants = list_moving_tenants();
+  if (follow_directory(records_, *directory_, *config_, moving_tenants))
+    log_failure(apply_config(/*must_fit=*/false), "follow a move that the fleet knows");
+  const bool has_published = publish_records(records_, *directory_, file_, *config_, moving_tenants);
+  if (records_ != saved_records_) {
+    saved_records_ = records_;
+    records_file_.start_save(
+        [records = records_, node = file_.node.name] { return format_placements(records, node); });
+  } else {
+    records_file_.retry_save();
   }
-  const std::string text = format_placements(durable, file_.node.name);
-  Result<> saved = text == saved_text_ ? Result<>() : replace_secret_file(path_, text);
-  std::error_code ignored;
-  if (saved) {
-    saved_text_ = text;
-  } else if (std::filesystem::is_regular_file(path_, ignored) &&
-             read_file(path_, saved_text_.size()).value_or("") != saved_text_) {
-    saved_text_.clear();
+  publish_state();
+  update_forwarders();
+  auto homes = std::make_shared<std::vector<PlacementSnapshot::Shard>>();
+  for (const ShardLocation& location : directory_->list_entries().locations) {
+    if (location.move_count > 0) homes->push_back(describe_location(location));
   }
-  needs_save_ = !saved;
-  return saved.map_error([](const std::string& error) { return error + "; set state_directory"; });
+  {
+    const std::scoped_lock lock(snapshot_mutex_);
+    snapshot_.directory = std::move(homes);
+  }
+  if (has_published && announces) announce_directory();
 }
 
 void PlacementManager::publish_state() {
@@ -545,16 +660,14 @@ void PlacementManager::publish_state() {
     const TenantConfig* tenant = find_shard(*config_, id);
     routes[id] = {.secret = placement.secret,
                   .location = placement.location,
-                  .is_served = is_here && tenant != nullptr && !tenant->is_moving,
+                  .is_served = has_caught_up_ && is_here && tenant != nullptr && !tenant->is_moving,
                   .continues_requests = partial_value_deadlines_.contains(id.tenant)};
-    directory_->merge_location(placement.location);
-    snapshot.shards.push_back(
-        {.tenant = id.tenant,
-         .shard = id.shard,
-         .node = placement.location.node,
-         .move_count = placement.location.move_count,
-         .old_listen = placement.old_address ? to_string(placement.old_address->listen) : ""});
+    if (placement.location.move_count == 0) continue;
+    snapshot.shards.push_back(describe_location(placement.location));
+    if (placement.is_forwarded())
+      snapshot.shards.back().old_listen = to_string(placement.old_address->listen);
   }
+  merge_records(records_, *directory_);
   std::map<std::string, Arrival> arrivals = records_.arrivals;
   for (const auto& [tenant, admission] : admissions_) arrivals[tenant] = admission;
   for (const auto& [tenant, arrival] : arrivals) {
@@ -569,17 +682,19 @@ void PlacementManager::publish_state() {
         {tenant, departure.placement.location.id.shard, file_.node.name, departure.destination});
   forwarding_.set_routes(std::move(routes));
   const std::scoped_lock lock(snapshot_mutex_);
+  snapshot.directory = std::move(snapshot_.directory);
   snapshot_ = std::move(snapshot);
 }
 
 void PlacementManager::update_forwarders() {
   for (const auto& [id, counters] : forwarding_.get_counters()) {
     const ShardPlacement* placement = records_.find_placement(id);
-    if (!departures_.contains(id.tenant) && (placement == nullptr || !placement->old_address))
+    if (!departures_.contains(id.tenant) && (placement == nullptr || !placement->is_forwarded()))
       forwarding_.remove_forwarder(id);
   }
   for (const auto& [id, placement] : records_.placements) {
-    if (!placement.old_address || !forwarding_.get_sockets(id).empty() || find_shard(*config_, id) != nullptr)
+    if (!placement.is_forwarded() || !forwarding_.get_sockets(id).empty() ||
+        find_shard(*config_, id) != nullptr)
       continue;
     const Config addresses{.tenants = {*placement.old_address}};
     const Result<TenantSockets> sockets = forwarding_.prepare_forwarder(id).and_then(
@@ -594,25 +709,31 @@ void PlacementManager::update_forwarders() {
   }
 }
 
-void PlacementManager::adopt_locations() {
-  bool has_changed = false;
-  for (const ShardLocation& location : directory_->list_locations()) {
-    if (is_moving(location.id.tenant) || !records_.adopt_location(location, *config_)) continue;
-    log_learned_location(location);
-    has_changed = true;
+void PlacementManager::exchange_directory(std::set<std::string> addresses) {
+  const std::string own_address = to_string(file_.node.peer_advertise);
+  addresses.erase(own_address);
+  addresses.erase(to_string(file_.node.peer_listen));
+  for (const std::string& address : addresses) {
+    asio::co_spawn(
+        control_.get_io_context(),
+        exchange_directory_with(directory_, connector_, own_address, address, ExchangeGoal::kMerge),
+        asio::detached);
   }
-  if (!has_changed) return;
-  needs_save_ = true;
-  log_failure(apply_config(/*must_fit=*/false), "follow a move that the fleet knows");
 }
 
-void PlacementManager::exchange_directory(std::vector<std::string> addresses) {
-  control_.run_task([&](const Context& context) {
-    for (std::string& address : addresses) {
-      spawn_task(control_.get_io_context().get_executor(),
-                 directory_->exchange_with(context.transport.get_connector(), std::move(address)));
-    }
-  });
+void PlacementManager::announce_directory() {
+  const std::vector<std::string> homes = list_known_homes(records_);
+  std::set<std::string> addresses(homes.begin(), homes.end());
+  for (const HostPort& seed : file_.node.seeds) addresses.insert(to_string(seed));
+  exchange_directory(std::move(addresses));
+}
+
+void PlacementManager::offer_due_secrets(TimePoint now) {
+  if (forwarding_.get_counters().empty()) return;
+  for (const SecretRecovery::Offer& offer :
+       recovery_->list_due_offers(records_, list_other_members(control_), now))
+    spawn_task(control_.get_io_context().get_executor(),
+               offer_secrets(directory_, recovery_, connector_, offer));
 }
 
 void PlacementManager::release_partial_values(TimePoint now) {
@@ -629,8 +750,12 @@ void PlacementManager::release_partial_values(TimePoint now) {
   }
 }
 
-bool PlacementManager::is_moving(const std::string& tenant) const {
-  return departures_.contains(tenant) || admissions_.contains(tenant) || records_.arrivals.contains(tenant);
+std::set<std::string> PlacementManager::list_moving_tenants() const {
+  std::set<std::string> tenants;
+  for (const auto& [tenant, departure] : departures_) tenants.insert(tenant);
+  for (const auto& [tenant, admission] : admissions_) tenants.insert(tenant);
+  for (const auto& [tenant, arrival] : records_.arrivals) tenants.insert(tenant);
+  return tenants;
 }
 
 }  // namespace memtide

@@ -1,29 +1,19 @@
 // Decides which tenants a running server has. It derives the configuration in force from the configuration
 // file, the placement records and the moves in progress, and keeps the forwarders in line with the records.
 //
-// Thread-safe. One mutex orders its changes with reloads and upgrades.
+// Thread-safe. One mutex orders its changes with reloads and upgrades. Only a reload waits for the disk under
+// it, for 5 s at most.
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <mutex>
+#include <thread>
 
 #include "server/placement/forwarding_service.h"
+#include "server/placement/initial_placement.h"
 #include "server/placement/tenant_offer.h"
 
 namespace memtide {
-
-// What a server starts with.
-struct InitialPlacement {
-  std::filesystem::path path;  // Of the placement file.
-  Config file;
-  PlacementRecords records;
-  bool needs_save = false;
-  std::shared_ptr<ShardDirectory> directory = std::make_shared<ShardDirectory>();
-};
-
-// Reads the placement file, and asks the seeds for the moves that it lacks.
-Result<InitialPlacement> load_initial_placement(const Config& file, const std::filesystem::path& config_path);
 
 class PlacementManager final : public PlacementHost {
  public:
@@ -33,9 +23,8 @@ class PlacementManager final : public PlacementHost {
 
   std::shared_ptr<const Config> get_config() const;
   PlacementSnapshot get_snapshot() const;
-  // Spreads and adopts locations, and retries what has failed. Call it about once a second. Returns the
-  // undecided arrivals whose source the fleet has forgotten.
-  std::vector<MoveId> run_due_work();
+  // Spreads and adopts locations, and retries what has failed. Call it about once a second.
+  void run_due_work();
 
   // Reserves the tenant for a move, and describes that. finish_departure must follow a success.
   Result<Move> start_departure(const std::string& tenant, const NodeIdentity& destination,
@@ -46,21 +35,29 @@ class PlacementManager final : public PlacementHost {
   std::vector<Move> list_undecided_arrivals();
   // Of `tenant`, or of all if that is empty. Returns the addresses that no longer forward.
   Result<std::vector<std::string>> stop_forwarding(const std::string& tenant);
+  // Marks the shards that have moved to the server `node` as removed. Returns their count.
+  size_t forget_server(const std::string& node);
 
-  // The next six require this lock.
+  // The next eight require this lock.
   [[nodiscard]] std::unique_lock<std::mutex> lock_config() { return std::unique_lock(mutex_); }
-  // Returns the configuration that `file` would put in force. Fails if it changes a tenant that is moving.
-  Result<Config> derive_config(const Config& file) const;
+  // Returns the configuration that `loaded_file` would put in force. Fails if it changes a tenant that is
+  // moving.
+  Result<Config> derive_config(const Config& loaded_file) const;
   // Call it once the server runs with `config`, the result of derive_config(file).
   void adopt_config(Config file, std::shared_ptr<const Config> config);
+  // Ends the wait for a majority, if any, with what the directory has by now.
+  void finish_catch_up();
   // Empty unless `file` has tenants that are elsewhere.
   std::string describe_ignored_tables(const Config& file) const;
-  // Fails during a move.
+  // Fails during a move, and until the server has caught up.
   Result<> check_idle() const;
   // Envelope::placements.
   std::string format_records() const;
+  // Envelope::directory.
+  std::string encode_directory() const { return encode_state(directory_->list_entries()); }
   ForwardingService& get_forwarding() { return forwarding_; }
 
+  bool has_caught_up() override { return has_caught_up_; }
   Result<> record_departure(const Move& move) override;
   Result<> erase_departure(const Move& move) override;
   bool has_departure(MoveId id) override;
@@ -70,6 +67,7 @@ class PlacementManager final : public PlacementHost {
   void remove_tenant(const Move& move) override;
   Result<std::string> admit_tenant(const Move& move, uint32_t page_count) override;
   Result<> record_arrival(const Move& move) override;
+  std::optional<std::string> find_source_address(const Move& move) override;
   Result<> discard_arrival(const Move& move) override;
   void open_endpoint(const Move& move) override;
   Result<> confirm_arrival(const Move& move) override;
@@ -77,44 +75,56 @@ class PlacementManager final : public PlacementHost {
  private:
   struct Departure {
     std::string destination;
+    ShardLocation pending_location;
     ShardPlacement placement;  // After the commit.
-    bool is_recorded = false;
-    bool has_left = false;
     std::string new_listen;
     std::unique_ptr<TenantEndpoint> endpoint;  // From forward_clients until remove_tenant.
   };
 
+  // These two must not have the mutex.
+  void wait_for_majority(const std::stop_token& stop, const std::optional<std::vector<std::string>>& members);
+  // Returns once this server has saved its records, and a majority the directory.
+  Result<> wait_until_replicated();
+
   // All of these require the mutex.
   Result<> apply_config(bool must_fit, const ListeningSockets& spare_sockets = {});
-  Result<> save_records();
+  // Follows the directory, enters this server's changes there, and starts to save them. Unless
+  // `announces` is true, the caller spreads them.
+  void sync_records(bool announces = true);
   // Passes the state to the forwarders, the directory and get_snapshot.
   void publish_state();
   void update_forwarders();
+  void log_ignored_tables() const;
   void settle_arrival(const Arrival& arrival);
-  void adopt_locations();
   void exchange_with_random_member(TimePoint now);
-  void exchange_directory(std::vector<std::string> addresses);
+  void exchange_directory(std::set<std::string> addresses);
+  // With the seeds, and the homes of the shards that this server has had.
+  void announce_directory();
+  void offer_due_secrets(TimePoint now);
   void release_partial_values(TimePoint now);
-  bool is_moving(const std::string& tenant) const;
+  std::set<std::string> list_moving_tenants() const;
 
   ControlLoop& control_;
-  const std::filesystem::path path_;
+  const PeerConnector& connector_;
+  const std::shared_ptr<ReplacedFile> directory_file_;
+  ReplacedFile records_file_;
   const std::shared_ptr<ShardDirectory> directory_;
+  const std::shared_ptr<SecretRecovery> recovery_ = std::make_shared<SecretRecovery>();
   ForwardingService forwarding_;
 
   std::mutex mutex_;
   Config file_;
   PlacementRecords records_;
-  bool needs_save_;
+  PlacementRecords saved_records_;  // Of the latest save that has been started.
+  const bool is_new_name_;
+  std::atomic<bool> has_caught_up_;  // Changes under the mutex.
   bool needs_apply_ = false;
-  std::string saved_text_;  // Of the file, unless a write has failed since.
   // These four are by tenant name.
   std::map<std::string, Departure> departures_;
   std::map<std::string, Arrival> admissions_;  // Until discard_arrival or confirm_arrival has succeeded.
   std::map<std::string, TenantConfig> moving_tenants_;  // Those that have pages here, and no endpoint.
   std::map<std::string, TimePoint> partial_value_deadlines_;
   uint64_t adopted_digest_ = 0;  // Of the directory.
-  TimePoint spare_deadline_;
   TimePoint next_exchange_time_;
   Duration retry_interval_ = std::chrono::seconds(1);  // Until the first exchange has succeeded.
   TimePoint change_time_;                              // Of that digest.
@@ -122,6 +132,8 @@ class PlacementManager final : public PlacementHost {
   mutable std::mutex snapshot_mutex_;
   std::shared_ptr<const Config> config_;  // Changes under both mutexes.
   PlacementSnapshot snapshot_;
+
+  std::jthread catch_up_thread_;  // Runs wait_for_majority.
 };
 
 }  // namespace memtide

@@ -1,7 +1,6 @@
 #include "server/placement/placement_records.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/crypto.h>
 
 #include <nlohmann/json.hpp>
 
@@ -9,7 +8,7 @@
 #include "admin/state_file.h"
 #include "base/system/file.h"
 #include "serialization/state_codec.h"
-#include "transport/peer/cluster_keys.h"
+#include "server/placement/directory_file.h"
 
 namespace memtide {
 namespace {
@@ -22,12 +21,6 @@ template <typename T>
 T get_value_or_throw(Result<T> result) {
   if (!result) throw StateError(result.error());
   return *std::move(result);
-}
-
-std::string decode_bytes(const json& text) {
-  std::string bytes;
-  require_state(absl::Base64Unescape(text.get<std::string>(), &bytes), "a string is not in base64");
-  return bytes;
 }
 
 json encode_old_address(const TenantConfig& tenant) {
@@ -52,17 +45,10 @@ TenantConfig decode_old_address(const json& record, const ShardId& id) {
 }
 
 json encode_placement(const ShardPlacement& placement) {
-  const ShardLocation& location = placement.location;
-  json record{{"tenant", location.id.tenant},
-              {"shard", location.id.shard},
-              {"move_count", location.move_count},
-              {"address_revision", location.address_revision},
-              {"node", location.node},
-              {"peer_address", location.peer_address},
-              {"signature", absl::Base64Escape(location.signature)},
-              {"secret", absl::Base64Escape(placement.secret)},
-              {"departure_id", placement.departure_id},
-              {"is_configured", placement.is_configured}};
+  json record = encode_location(placement.location);
+  record.update({{"secret", absl::Base64Escape(placement.secret)},
+                 {"departure_id", placement.departure_id},
+                 {"is_configured", placement.is_configured}});
   if (placement.old_address) record["old_address"] = encode_old_address(*placement.old_address);
   if (placement.settings) {
     record["settings"] = {{"table", placement.settings->table}, {"files", json::object()}};
@@ -73,12 +59,7 @@ json encode_placement(const ShardPlacement& placement) {
 }
 
 ShardPlacement decode_placement(const json& record) {
-  ShardPlacement placement{.location = {.id = {record.at("tenant"), record.at("shard")},
-                                        .move_count = record.at("move_count"),
-                                        .address_revision = record.at("address_revision"),
-                                        .node = record.at("node"),
-                                        .peer_address = record.at("peer_address"),
-                                        .signature = decode_bytes(record.at("signature"))},
+  ShardPlacement placement{.location = decode_location(record),
                            .secret = decode_bytes(record.at("secret")),
                            .departure_id = record.at("departure_id"),
                            .is_configured = record.at("is_configured")};
@@ -97,6 +78,10 @@ PlacementRecords decode_records(const json& document) {
   PlacementRecords records;
   for (const json& record : document.at("placements")) {
     ShardPlacement placement = decode_placement(record);
+    // Release 0.4.0 has no marker, and keeps just this of a shard whose table was removed at its home.
+    if (!record.contains("is_removed"))
+      placement.location.is_removed =
+          document.at("node") == placement.location.node && !placement.is_configured && !placement.settings;
     records.placements[placement.location.id] = placement;
   }
   for (const json& record : document.at("arrivals")) {
@@ -104,6 +89,8 @@ PlacementRecords decode_records(const json& document) {
     read_state(decode_bytes(record.at("move")), arrival.move);
     records.arrivals[arrival.move.tenant] = arrival;
   }
+  records.port_revisions = document.value("port_revisions", records.port_revisions);
+  records.default_shards = document.value("default_shards", records.default_shards);
   return records;
 }
 
@@ -114,31 +101,16 @@ bool do_tenants_overlap(const TenantConfig& left, const TenantConfig& right) {
 
 }  // namespace
 
-std::string ShardLocation::compute_signature(const std::string& secret) const {
-  const std::string text = fmt::format("{:?} {:?} {} {} {:?} {:?}", id.tenant, id.shard, move_count,
-                                       address_revision, node, peer_address);
-  const Mac mac = compute_mac(secret, {"memtide shard location", text});
-  return {mac.begin(), mac.end()};
-}
-
-bool ShardLocation::is_signed_with(const std::string& secret) const {
-  return is_equal_mac(signature, compute_signature(secret));
-}
-
-bool is_equal_mac(std::string_view actual, std::string_view expected) {
-  return actual.size() == expected.size() &&
-         CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
-}
-
 const TenantConfig* find_shard(const Config& config, const ShardId& id) {
   const TenantConfig* tenant = config.find_tenant(id.tenant);
   return tenant != nullptr && config.get_shard(*tenant) == id.shard ? tenant : nullptr;
 }
 
-TenantConfig select_old_address(const TenantConfig& tenant) {
+TenantConfig select_old_address(const TenantConfig& tenant, bool stays_on_machine) {
   return {.name = tenant.name,
           .listen = tenant.listen,
-          .unix_socket = tenant.unix_socket,
+          // Its clients' bytes would be the tenant's only plaintext on the network.
+          .unix_socket = tenant.tls && !stays_on_machine ? "" : tenant.unix_socket,
           .unix_socket_mode = tenant.unix_socket_mode,
           .allow = tenant.allow,
           .max_connections = tenant.max_connections};
@@ -149,8 +121,17 @@ const ShardPlacement* PlacementRecords::find_placement(const ShardId& id) const 
   return entry == placements.end() ? nullptr : &entry->second;
 }
 
+Config PlacementRecords::apply_default_shards(Config file) const {
+  for (TenantConfig& tenant : file.tenants) {
+    if (tenant.shard.empty() && default_shards.contains(tenant.name))
+      tenant.shard = default_shards.at(tenant.name);
+  }
+  return file;
+}
+
 Result<Config> PlacementRecords::override_config(Config file) const {
   if (empty()) return file;
+  file = apply_default_shards(std::move(file));
   Config config = file;
   config.tenants.clear();
   std::vector<TenantConfig> tenants;
@@ -210,8 +191,11 @@ void PlacementRecords::adopt_config(const Config& file) {
   for (auto& [id, placement] : placements) {
     const bool is_configured = find_shard(file, id) != nullptr;
     if (is_configured) placement.settings.reset();
-    if (std::exchange(placement.is_configured, is_configured) && !is_configured)
-      placement.old_address.reset();
+    if (!std::exchange(placement.is_configured, is_configured) || is_configured) continue;
+    placement.old_address.reset();
+    if (placement.location.node != file.node.name || placement.location.pending_move) continue;
+    placement.location.is_removed = true;
+    placement.location.raise_revision(placement.secret);
   }
 }
 
@@ -220,14 +204,18 @@ bool PlacementRecords::adopt_location(const ShardLocation& location, const Confi
   const ShardPlacement* known = find_placement(location.id);
   if (known == nullptr && tenant == nullptr) return false;
   ShardPlacement placement = known != nullptr ? *known : ShardPlacement{.is_configured = true};
-  if (!location.is_newer_than(placement.location)) return false;
-  if (!placement.secret.empty() && !location.is_signed_with(placement.secret)) return false;
-  placement.location = location;
-  if (location.node == config.node.name) {
-    placement.old_address.reset();
-  } else if (tenant != nullptr) {
+  const bool is_here = location.node == config.node.name;
+  // A shard that has never moved belongs to whichever server has its table.
+  if (!location.supersedes(placement.location) || (location.move_count == 0 && !is_here)) return false;
+  // The settings of an earlier stay can have passwords and a port that are no longer the shard's.
+  if (!is_here || location.is_removed || location.move_count != placement.location.move_count)
     placement.settings.reset();
-    if (!placement.secret.empty()) placement.old_address = select_old_address(*tenant);
+  placement.location = location;
+  if (is_here) {
+    placement.old_address.reset();
+  } else if (tenant != nullptr && location.is_signed_with(placement.secret)) {
+    placement.old_address = select_old_address(
+        *tenant, is_same_machine(to_string(config.node.peer_advertise), location.peer_address));
   }
   placements[location.id] = placement;
   return true;
@@ -237,7 +225,9 @@ std::string format_placements(const PlacementRecords& records, const std::string
   json document{{"version", PlacementRecords::kVersion},
                 {"node", node},
                 {"placements", json::array()},
-                {"arrivals", json::array()}};
+                {"arrivals", json::array()},
+                {"port_revisions", records.port_revisions},
+                {"default_shards", records.default_shards}};
   for (const auto& [id, placement] : records.placements)
     document["placements"].push_back(encode_placement(placement));
   for (const auto& [tenant, arrival] : records.arrivals) {
@@ -270,8 +260,8 @@ Result<PlacementRecords> load_placements(const std::filesystem::path& path, cons
       })
       .map_error([&](const std::string& error) {
         return fmt::format(
-            "{}, which says where moved tenants belong, is unusable: {}. Restore it, or delete it while a "
-            "seed runs",
+            "{}, which says where moved tenants belong, is unusable: {}. Restore it or the server's `name`, "
+            "or delete it, which removes the tenants that have moved here and have no table",
             path.string(), error);
       });
 }

@@ -4,9 +4,9 @@
 // - `version` and `node`, as in the state file.
 // - `placements`: each ShardPlacement, with the names of its members. Bytes are in base64.
 // - `arrivals`: each undecided Arrival.
+// - `port_revisions` and `default_shards` (optional): as in PlacementRecords.
 #pragma once
 
-#include <compare>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -14,39 +14,15 @@
 
 #include "config/config.h"
 #include "migration/move/placement_host.h"
+#include "server/placement/directory_entries.h"
 
 namespace memtide {
 
-struct ShardId {
-  void visit_state(auto& visit) { visit(tenant, shard); }
-  auto operator<=>(const ShardId&) const = default;
-
-  std::string tenant;
-  std::string shard;
-};
-
-// The result of a committed move. Every server of the fleet may know it.
-struct ShardLocation {
-  void visit_state(auto& visit) { visit(id, move_count, address_revision, node, peer_address, signature); }
-  bool operator==(const ShardLocation&) const = default;
-
-  bool is_newer_than(const ShardLocation& other) const {
-    return std::pair(move_count, address_revision) > std::pair(other.move_count, other.address_revision);
-  }
-  // Of the other members, under the shard's `secret`.
-  std::string compute_signature(const std::string& secret) const;
-  bool is_signed_with(const std::string& secret) const;
-
-  ShardId id;
-  uint64_t move_count = 0;
-  uint64_t address_revision = 0;  // Rises if `node` starts with another `peer_address`.
-  std::string node;
-  std::string peer_address;
-  std::string signature;
-};
-
 struct ShardPlacement {
   bool operator==(const ShardPlacement&) const = default;
+
+  // Whether `old_address` forwards. Any peer can announce a location, so only a signed one gets clients.
+  bool is_forwarded() const { return old_address && location.is_signed_with(secret); }
 
   ShardLocation location;
   // Only the shard's past and present homes have it, so no other server can forward to it or redirect its
@@ -56,12 +32,14 @@ struct ShardPlacement {
   bool is_configured = false;  // The configuration file has the shard.
   // While the shard is here, and the configuration file has never had it.
   std::optional<TenantTexts> settings;
-  // While the old address forwards. It has only the addresses, `allow` and `max_connections`.
+  // While clients may still use the old address. It has only the addresses, `allow` and `max_connections`.
   std::optional<TenantConfig> old_address;
 };
 
 // A move that this server has agreed to receive.
 struct Arrival {
+  bool operator==(const Arrival& other) const { return move.id == other.move.id; }
+
   Move move;
   ShardPlacement placement;  // After the commit.
 };
@@ -69,16 +47,21 @@ struct Arrival {
 struct PlacementRecords {
   static constexpr int kVersion = 1;
 
-  bool empty() const { return placements.empty() && arrivals.empty(); }
+  bool operator==(const PlacementRecords&) const = default;
+  bool empty() const { return placements.empty() && arrivals.empty() && default_shards.empty(); }
   // Null if there is none.
   const ShardPlacement* find_placement(const ShardId& id) const;
 
+  // Returns `file` with `default_shards` in its tables. The other methods require that, except
+  // override_config.
+  Config apply_default_shards(Config file) const;
   // Returns `file` without the shards that are elsewhere or undecided, and with those that have moved here.
   // Fails if their names or addresses conflict with those of `file`, or with a forwarded one.
   Result<Config> override_config(Config file) const;
   // Fails if one of the addresses of `tenant` is in use by `config`, or forwarded for another shard.
   Result<> check_addresses(const Config& config, const TenantConfig& tenant) const;
-  // A table of `file` replaces the settings that came with its shard, and removing one ends its forwarding.
+  // A table of `file` replaces the settings that came with its shard. Removing one ends its forwarding, or
+  // marks the shard as removed if it is here.
   void adopt_config(const Config& file);
   // Records `location` if it is newer than what this server knows of one of its shards. `config` is in force.
   // Returns true if it has.
@@ -86,14 +69,16 @@ struct PlacementRecords {
 
   std::map<ShardId, ShardPlacement> placements;
   std::map<std::string, Arrival> arrivals;  // By tenant name.
+  // Of this server's PortAssignments. A higher one in the directory shows that the records are outdated.
+  std::map<uint16_t, uint64_t> port_revisions;
+  // By tenant name, the shard of a table without `shard`, where that is an earlier name of this server.
+  std::map<std::string, std::string> default_shards;
 };
 
-// In constant time.
-bool is_equal_mac(std::string_view actual, std::string_view expected);
 // Null unless `config` has the shard.
 const TenantConfig* find_shard(const Config& config, const ShardId& id);
-// Returns ShardPlacement::old_address.
-TenantConfig select_old_address(const TenantConfig& tenant);
+// Returns ShardPlacement::old_address. `stays_on_machine` is true if the new home is on the same machine.
+TenantConfig select_old_address(const TenantConfig& tenant, bool stays_on_machine);
 
 std::string format_placements(const PlacementRecords& records, const std::string& node);
 // An empty `text` has no records.

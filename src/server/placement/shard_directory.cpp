@@ -1,42 +1,47 @@
 #include "server/placement/shard_directory.h"
 
-#include <boost/asio/this_coro.hpp>
+#include <absl/strings/match.h>
 
 #include "base/hash.h"
-#include "base/random.h"
+#include "base/log.h"
+#include "base/units.h"
+#include "serialization/state_codec.h"
+#include "server/placement/directory_file.h"
 
 namespace memtide {
 namespace {
 
-constexpr Duration kExchangeTimeout = std::chrono::seconds(5);
-// For the other seeds, one of which may know more than the first.
-constexpr Duration kLaterAnswerTimeout = std::chrono::milliseconds(200);
-// Their message stays below the limit of a PeerExchange.
-constexpr size_t kMaxLocationCount = 16'384;
-constexpr size_t kMaxLocationBytes = 900;
+// Below the limit of a PeerExchange's message.
+constexpr uint64_t kMaxDirectoryBytes = 15 * kMiB;
+// The rest is for the moves in progress, and for later changes of the entries.
+constexpr uint64_t kMaxBytesBeforeMove = 10 * kMiB;
+constexpr size_t kMaxExchangedAddressCount = 65'536;
 
 }  // namespace
 
-// The connecting side sends one without locations, and then each side one with them if the digests differ.
-struct ShardDirectory::Summary {
-  void visit_state(auto& visit) { visit(digest, locations); }
-
-  uint64_t digest = 0;
-  std::vector<ShardLocation> locations;
-};
-
-void ShardDirectory::merge_location(const ShardLocation& location) {
-  const std::string bytes = encode_state(location);
-  const std::scoped_lock lock(mutex_);
-  if (const auto known = locations_.find(location.id); known != locations_.end()) {
-    if (!location.is_newer_than(known->second)) return;
-    digest_ ^= hash_bytes(encode_state(known->second), 0);
-  } else if (location.move_count == 0 || bytes.size() > kMaxLocationBytes ||
-             locations_.size() == kMaxLocationCount) {
+template <typename Key, typename Entry>
+void ShardDirectory::merge_entry(std::map<Key, Entry>& entries, const Key& key, const Entry& entry) {
+  const auto known = entries.find(key);
+  if (!entry.supersedes(known == entries.end() ? Entry() : known->second)) return;
+  const std::string bytes = encode_state(entry);
+  const std::string known_bytes = known == entries.end() ? "" : encode_state(known->second);
+  if (byte_count_ - known_bytes.size() + bytes.size() > kMaxDirectoryBytes) {
+    log_event(LogLevel::kError, "placement_failed", "error={:?} tenant={:?} shard={:?}",
+              "the shard directory is full, and drops an entry", entry.id.tenant, entry.id.shard);
     return;
   }
-  locations_[location.id] = location;
-  digest_ ^= hash_bytes(bytes, 0);
+  byte_count_ = byte_count_ - known_bytes.size() + bytes.size();
+  digest_ ^= hash_bytes(bytes, 0) ^ (known == entries.end() ? 0 : hash_bytes(known_bytes, 0));
+  entries[key] = entry;
+}
+
+void ShardDirectory::merge_entries(const DirectoryEntries& entries) {
+  const std::scoped_lock lock(mutex_);
+  const uint64_t previous_digest = digest_;
+  for (const ShardLocation& location : entries.locations) merge_entry(locations_, location.id, location);
+  for (const PortAssignment& assignment : entries.ports)
+    merge_entry(ports_, std::pair(assignment.node, assignment.port), assignment);
+  if (file_ && digest_ != previous_digest) start_save();
 }
 
 ShardLocation ShardDirectory::find_location(const ShardId& id) const {
@@ -45,12 +50,33 @@ ShardLocation ShardDirectory::find_location(const ShardId& id) const {
   return entry == locations_.end() ? ShardLocation{.id = id} : entry->second;
 }
 
-std::vector<ShardLocation> ShardDirectory::list_locations() const {
+PortAssignments ShardDirectory::find_ports(const NodeConfig& node) const {
+  const std::string machine_address = get_machine_address(node);
+  const auto get_rank = [&](const PortAssignment& assignment) {
+    return std::pair(assignment.node == node.name, assignment.revision);
+  };
+  PortAssignments ports;
   const std::scoped_lock lock(mutex_);
-  std::vector<ShardLocation> locations;
-  locations.reserve(locations_.size());
-  for (const auto& [id, location] : locations_) locations.push_back(location);
-  return locations;
+  for (const auto& [key, assignment] : ports_) {
+    if (assignment.node != node.name &&
+        (machine_address.empty() || assignment.machine_address != machine_address))
+      continue;
+    PortAssignment& best = ports.emplace(assignment.port, assignment).first->second;
+    if (get_rank(assignment) > get_rank(best)) best = assignment;
+  }
+  return ports;
+}
+
+DirectoryEntries ShardDirectory::list_entries() const {
+  const std::scoped_lock lock(mutex_);
+  return copy_entries();
+}
+
+DirectoryEntries ShardDirectory::copy_entries() const {
+  DirectoryEntries entries;
+  for (const auto& [id, location] : locations_) entries.locations.push_back(location);
+  for (const auto& [key, assignment] : ports_) entries.ports.push_back(assignment);
+  return entries;
 }
 
 uint64_t ShardDirectory::get_digest() const {
@@ -58,55 +84,51 @@ uint64_t ShardDirectory::get_digest() const {
   return digest_;
 }
 
-ShardDirectory::Summary ShardDirectory::make_summary(uint64_t peer_digest) const {
-  Summary summary{.digest = get_digest()};
-  if (summary.digest != peer_digest) summary.locations = list_locations();
-  return summary;
+Result<> ShardDirectory::check_free_space() const {
+  const std::scoped_lock lock(mutex_);
+  if (byte_count_ < kMaxBytesBeforeMove) return {};
+  return make_error("the directory of moved shards has reached its limit of {}, with {} shards",
+                    format_size(kMaxBytesBeforeMove), locations_.size());
 }
 
-void ShardDirectory::merge_summary(const Summary& summary) {
-  for (const ShardLocation& location : summary.locations) merge_location(location);
-  has_exchanged_ = true;
+void ShardDirectory::record_exchange(const std::string& peer_address, const std::string& local_host) {
+  const std::scoped_lock lock(mutex_);
+  if (exchanged_addresses_.size() < kMaxExchangedAddressCount) exchanged_addresses_.insert(peer_address);
+  if (local_host_.empty() && !is_loopback(local_host)) local_host_ = local_host;
 }
 
-asio::awaitable<void> ShardDirectory::exchange_with(const PeerConnector& connector, std::string address) {
-  const auto socket = std::make_shared<TcpSocket>(co_await asio::this_coro::executor);
-  const std::optional<PeerSession> session =
-      co_await connector.connect_peer(socket, address, Channel::kPlacement, 0);
-  if (!session) co_return;
-  PeerExchange exchange(socket, *session, kExchangeTimeout);
-  const Summary request{.digest = get_digest()};
-  co_await exchange.send_message(encode_state(request));
-  const std::optional<Summary> answer = co_await exchange.receive_message<Summary>();
-  if (!answer) co_return;
-  merge_summary(*answer);
-  const std::string update = encode_state(make_summary(answer->digest));
-  co_await exchange.send_message(update);
+bool ShardDirectory::has_exchanged() const {
+  const std::scoped_lock lock(mutex_);
+  return !exchanged_addresses_.empty();
 }
 
-asio::awaitable<void> ShardDirectory::answer_exchange(TcpSocket socket, PeerSession session) {
-  PeerExchange exchange(std::make_shared<TcpSocket>(std::move(socket)), std::move(session), kExchangeTimeout);
-  const std::optional<Summary> request = co_await exchange.receive_message<Summary>();
-  if (!request) co_return;
-  const std::string answer = encode_state(make_summary(request->digest));
-  co_await exchange.send_message(answer);
-  const std::optional<Summary> update = co_await exchange.receive_message<Summary>();
-  if (update) merge_summary(*update);
+bool ShardDirectory::has_exchanged_with(const std::string& peer_address) const {
+  const std::scoped_lock lock(mutex_);
+  return exchanged_addresses_.contains(peer_address);
 }
 
-void ShardDirectory::fetch_locations(const NodeConfig& node, const std::vector<std::string>& addresses) {
-  if (addresses.empty()) return;
-  const ClusterKeys keys(node.cluster_keys);
-  AddressResolver resolver(node.peer_listen.host.find(':') == std::string::npos ? asio::ip::udp::v4()
-                                                                                : asio::ip::udp::v6());
-  const PeerConnector connector({.incarnation = generate_secret(), .page_bytes = node.page_bytes}, keys,
-                                resolver);
-  asio::io_context context(1);
-  for (const std::string& address : addresses)
-    spawn_task(context.get_executor(), exchange_with(connector, address));
-  const TimePoint deadline = Clock::now() + kConnectTimeout;
-  while (!has_exchanged_ && context.run_one_until(deadline) > 0) continue;
-  if (has_exchanged_) context.run_for(kLaterAnswerTimeout);
+std::string ShardDirectory::get_machine_address(const NodeConfig& node) const {
+  // Both are the host name by default.
+  if (!is_wildcard(node.peer_listen.host) || !absl::EqualsIgnoreCase(node.peer_advertise.host, node.name))
+    return to_string(node.peer_advertise);
+  const std::scoped_lock lock(mutex_);
+  return local_host_.empty() ? "" : to_string(HostPort{local_host_, node.peer_advertise.port});
+}
+
+void ShardDirectory::start_saving(std::shared_ptr<ReplacedFile> file, const std::string& node) {
+  const std::scoped_lock lock(mutex_);
+  node_ = node;
+  file_ = std::move(file);
+  if (digest_ != 0) start_save();
+}
+
+std::shared_ptr<ReplacedFile> ShardDirectory::get_file() const {
+  const std::scoped_lock lock(mutex_);
+  return file_;
+}
+
+void ShardDirectory::start_save() {
+  file_->start_save([entries = copy_entries(), node = node_] { return format_directory(entries, node); });
 }
 
 }  // namespace memtide

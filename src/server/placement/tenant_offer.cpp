@@ -1,9 +1,13 @@
 #include "server/placement/tenant_offer.h"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
+
+#include <ctime>
 
 #include "base/system/listening_socket.h"
 #include "base/units.h"
+#include "crypto/tls_server_context.h"
 #include "transport/peer/cluster_keys.h"
 
 namespace memtide {
@@ -23,10 +27,25 @@ Result<uint16_t> try_listen(const HostPort& address) {
   });
 }
 
+// The directory still has the ports that this server's records have lost.
+Result<> check_addresses(const TenantConfig& tenant, const Config& config, const PlacementRecords& records,
+                         const PortAssignments& ports) {
+  return records.check_addresses(config, tenant).and_then([&]() -> Result<> {
+    const auto entry = ports.find(tenant.listen.port);
+    if (entry == ports.end() || entry->second.is_released ||
+        entry->second.id == ShardId{tenant.name, config.get_shard(tenant)})
+      return {};
+    return make_error(
+        "tenant {:?} cannot listen on {}: clients of shard {:?} of tenant {:?} may use that port until "
+        "`memtide stop-forwarding`",
+        tenant.name, to_string(tenant.listen), entry->second.id.shard, entry->second.id.tenant);
+  });
+}
+
 // Keeps the port if that is free, and otherwise takes the next free one. The ports of `file` are never free,
 // since clients of a tenant that has left may still use them.
 Result<> choose_port(TenantConfig& tenant, const Config& file, const Config& config,
-                     const PlacementRecords& records) {
+                     const PlacementRecords& records, const PortAssignments& ports) {
   const uint32_t first_port = tenant.listen.port;
   std::string error;
   for (uint32_t port = first_port; port < first_port + kMaxPortAttempts; ++port) {
@@ -37,12 +56,19 @@ Result<> choose_port(TenantConfig& tenant, const Config& file, const Config& con
             return do_addresses_overlap(other.listen, tenant.listen);
           }))
         return Result<>(make_error("the configuration file has port {}", bound_port));
-      return records.check_addresses(config, tenant);
+      return check_addresses(tenant, config, records, ports);
     });
     if (is_free) return {};
     error = is_free.error();
   }
   return make_error("tenant {:?} finds no free port on {}: {}", tenant.name, tenant.listen.host, error);
+}
+
+bool has_expired_certificate(const TenantConfig& tenant) {
+  const int64_t now = std::time(nullptr);
+  const std::optional<TlsConfig>& tls = tenant.tls;
+  return tls && (!check_certificate_chain(tls->certificate_chain, now) ||
+                 (!tls->client_authorities.empty() && !check_authorities(tls->client_authorities, now)));
 }
 
 // Returns the key of a guard that differs, or null. The users of a Unix socket and a server's own certificate
@@ -61,7 +87,23 @@ const char* find_changed_guard(TenantConfig left, TenantConfig right) {
   return nullptr;
 }
 
-// The table replaces the offered settings, although it may be as old as the shard's departure.
+// Returns the differences in the other settings, except those that belong to one machine.
+std::vector<std::string> describe_changed_settings(TenantConfig configured, const TenantConfig& offered) {
+  configured.shard = offered.shard;
+  configured.listen = offered.listen;
+  configured.tls = offered.tls;
+  configured.unix_socket = offered.unix_socket;
+  configured.unix_socket_mode = offered.unix_socket_mode;
+  configured.allow = offered.allow;
+  configured.password_file = offered.password_file;
+  configured.credentials = offered.credentials;
+  configured.read_only_users = offered.read_only_users;
+  configured.warm_timeout = offered.warm_timeout;
+  configured.warm_bandwidth = offered.warm_bandwidth;
+  return describe_changes({.tenants = {offered}}, {.tenants = {std::move(configured)}});
+}
+
+// The table replaces the offered settings. It may be as old as the shard's departure, so the two must agree.
 Result<TenantConfig> select_configured_tenant(const TenantConfig& configured, const TenantConfig& offered,
                                               bool has_fixed_address) {
   const auto refuse = [&](const std::string& setting) {
@@ -74,6 +116,10 @@ Result<TenantConfig> select_configured_tenant(const TenantConfig& configured, co
   if (configured.warm_from) return refuse("warm_from");
   if (const char* key = find_changed_guard(configured, offered))
     return refuse(fmt::format("another `{}`", key));
+  if (const std::vector<std::string> changes = describe_changed_settings(configured, offered);
+      !changes.empty())
+    return refuse(fmt::format("other settings ({})", fmt::join(changes, "; ")));
+  if (has_expired_certificate(configured)) return refuse("an expired certificate");
   if (has_fixed_address && configured.listen != offered.listen) return refuse("another `listen`");
   return configured;
 }
@@ -87,8 +133,13 @@ std::string TenantOffer::compute_authorization(const std::string& operator_key) 
   return {mac.begin(), mac.end()};
 }
 
+const std::string& get_tenant_host(const NodeConfig& node) {
+  return is_wildcard(node.peer_listen.host) ? node.peer_advertise.host : node.peer_listen.host;
+}
+
 Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, const Config& file,
-                                  const Config& config, const PlacementRecords& records) {
+                                  const Config& config, const PlacementRecords& records,
+                                  const PortAssignments& ports) {
   if (const std::string& key = config.node.operator_key;
       !key.empty() && !is_equal_mac(offer.authorization, offer.compute_authorization(key)))
     return make_error("the two servers' operator_key_file differs");
@@ -105,25 +156,21 @@ Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, co
     return make_error("it is in zone {:?}, not {:?}", config.node.zone, offer.zone);
   if (config.find_tenant(id.tenant) != nullptr)
     return make_error("it has a shard of tenant {:?} already", id.tenant);
-  if (known != nullptr && (!offer.location.is_newer_than(known->location) ||
-                           (!known->secret.empty() && known->secret != offer.secret)))
-    return make_error(
-        "its placement file has a conflicting record, which puts that shard on {:?}; restart it without that "
-        "file",
-        known->location.node);
+  // The secret may differ from the known one, since a home that was replaced has a new one.
+  if (known != nullptr && offer.location.move_count <= known->location.move_count)
+    return make_error("it has a conflicting record, which puts that shard on {:?}", known->location.node);
   if (const TenantConfig* configured = find_shard(file, id)) {
     tenant = select_configured_tenant(*configured, *tenant, offer.has_fixed_address);
   } else if (!offer.has_fixed_address && known != nullptr && known->old_address) {
     tenant->listen = known->old_address->listen;
   } else if (!offer.has_fixed_address) {
     std::string& host = tenant->listen.host;
-    const NodeConfig& node = config.node;
     if (!is_wildcard(host) && !is_same_machine(move.source_address, move.destination_address))
-      host = is_wildcard(node.peer_listen.host) ? node.peer_advertise.host : node.peer_listen.host;
-    return choose_port(*tenant, file, config, records).map([&] { return *tenant; });
+      host = get_tenant_host(config.node);
+    return choose_port(*tenant, file, config, records, ports).map([&] { return *tenant; });
   }
   return tenant.and_then([&](const TenantConfig& placed) {
-    return records.check_addresses(config, placed).map([&] { return placed; });
+    return check_addresses(placed, config, records, ports).map([&] { return placed; });
   });
 }
 

@@ -24,8 +24,12 @@ struct TenantOffer {
 
 // Returns the tenant as the destination will run it, with a `listen` that is free now. `file` is its
 // configuration file, and `config` is in force. A table of `file` for the shard replaces the offer's
-// settings.
+// settings. `ports` are this server's in the directory.
 Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, const Config& file,
-                                  const Config& config, const PlacementRecords& records);
+                                  const Config& config, const PlacementRecords& records,
+                                  const PortAssignments& ports = {});
+
+// The host on which a tenant from another machine listens, unless it listens on all.
+const std::string& get_tenant_host(const NodeConfig& node);
 
 }  // namespace memtide

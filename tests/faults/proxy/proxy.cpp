@@ -136,6 +136,24 @@ bool Proxy::TlsSocket::send_all(std::string_view plaintext) {
   return records && socket_.send_all(*records);
 }
 
+std::string Proxy::TlsSocket::receive_message() {
+  const std::optional<Wire32> byte_count = receive_frame<Wire32>(socket_);
+  if (!byte_count) return "";
+  std::string records(*byte_count, '\0');
+  const bool is_complete =
+      recv(socket_.get_descriptor(), records.data(), records.size(), MSG_WAITALL) == std::ssize(records);
+  return is_complete ? apply_input(records).value_or("") : "";
+}
+
+bool Proxy::TlsSocket::send_message(std::string_view plaintext) {
+  std::unique_lock guard(mutex_);
+  const Result<std::string_view> records = tls_.encrypt(plaintext);
+  guard.unlock();
+  if (!records) return false;
+  const Wire32 byte_count = records->size();
+  return socket_.send_all(std::string(get_frame_bytes(byte_count)).append(*records));
+}
+
 void Proxy::serve_connection(Socket client_socket, int server_index) {
   client_socket.disable_nagle();
   if (routes_[server_index].is_transparent) return pass_connection(client_socket, server_index);
@@ -158,6 +176,7 @@ void Proxy::serve_connection(Socket client_socket, int server_index) {
   }
   const auto connection =
       add_connection(std::move(client), std::move(server), hello.client.incarnation, server_index);
+  connection->carries_messages = hello.channel == Channel::kPlacement;
   const std::jthread replies([&] { forward_stream(*connection, /*is_toward_server=*/false, {}); });
   forward_stream(*connection, /*is_toward_server=*/true, first_frame);
 }
@@ -239,10 +258,10 @@ std::optional<LinkFault> Proxy::wait_for_link(const Connection& connection, bool
 void Proxy::forward_stream(Connection& connection, bool is_toward_server, std::string buffer) {
   TlsSocket& input = is_toward_server ? *connection.client : *connection.server;
   TlsSocket& output = is_toward_server ? *connection.server : *connection.client;
-  for (;; buffer.clear()) {
-    if (buffer.empty()) buffer = input.receive_some();
+  for (bool is_message = false;; buffer.clear(), is_message = connection.carries_messages) {
+    if (buffer.empty()) buffer = is_message ? input.receive_message() : input.receive_some();
     if (!wait_for_link(connection, is_toward_server, buffer)) return;
-    if (buffer.empty() || !output.send_all(buffer)) break;
+    if (buffer.empty() || !(is_message ? output.send_message(buffer) : output.send_all(buffer))) break;
   }
   shutdown(output.get_socket().get_descriptor(), SHUT_RDWR);
 }

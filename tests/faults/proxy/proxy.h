@@ -51,6 +51,9 @@ class Proxy {
     // Empty after the end of the stream or an error.
     std::string receive_some();
     bool send_all(std::string_view plaintext);
+    // Likewise, for the messages of a PeerExchange, whose length precedes their records.
+    std::string receive_message();
+    bool send_message(std::string_view plaintext);
 
    private:
     std::optional<std::string> apply_input(std::string_view ciphertext);
@@ -67,6 +70,7 @@ class Proxy {
     Incarnation client_incarnation = 0;
     int server_index = 0;
     std::atomic<bool> is_reset = false;
+    bool carries_messages = false;  // After the handshake.
   };
 
   void accept_connections(const Socket& listener, int server_index);

@@ -119,7 +119,9 @@ class MachineRunner {
       const double member_count = fetch_metrics(admin_address_)["members"];
       if (member_count >= workload_.server_count) samples_.join_unix_seconds = get_unix_seconds();
       const bool is_prefill_due = Clock::now() >= start_ - options_.prefill_time;
-      if (member_count >= (is_trading_ && !is_prefill_due ? workload_.server_count : 1)) return {};
+      if (member_count >= (is_trading_ && !is_prefill_due ? workload_.server_count : 1) &&
+          fetch_one({admin_address_, {.target = "/healthz"}}))
+        return {};
     }
     return make_error("the server did not answer on {} before --start-at", to_string(admin_address_));
   }

@@ -30,7 +30,10 @@ Result<> assign_addresses(std::vector<Config>& configs, const HostLayout& layout
     config.node.cluster_key_file = layout.cluster_key_file;
     if (seeds.size() < kSeedCount) seeds.push_back(config.node.peer_listen);
   }
-  for (Config& config : configs) config.node.seeds = seeds;
+  for (Config& config : configs) {
+    // Without trading a server may run alone, and would wait for its seeds.
+    if (config.trading.mode == TradingMode::kFleet) config.node.seeds = seeds;
+  }
   return {};
 }
 
