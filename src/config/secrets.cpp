@@ -58,8 +58,10 @@ Result<std::vector<Credential>> parse_credentials(const std::string& text,
     ++line_number;
     const std::string line(absl::StripAsciiWhitespace(raw_line));
     if (line.empty() || line.starts_with('#')) continue;
-    const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 1));
-    // Text authentication separates the user from the password with a space.
+    std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 1));
+    // Text authentication separates the user from the password with any number of spaces.
+    absl::StripAsciiWhitespace(&fields.first);
+    absl::StripAsciiWhitespace(&fields.second);
     if (fields.first.empty() || fields.second.empty() || fields.first.find(' ') != std::string::npos) {
       return make_error("{}:{}: expected USER:PASSWORD, with no space in USER", path.string(), line_number);
     }

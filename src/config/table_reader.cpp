@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <cstdlib>
 
 #include "base/text.h"
@@ -68,6 +69,9 @@ Result<std::string> expand_variables(std::string_view text) {
       const char* value = secure_getenv(name.c_str());
       if (value == nullptr)
         return make_error(R"(the environment variable "{}" is not set)", escape_control_characters(name));
+      // The conversion skips invalid sequences.
+      if (boost::locale::conv::utf_to_utf<char>(value) != value)
+        return make_error(R"(the environment variable "{}" is not UTF-8)", escape_control_characters(name));
       result += value;
       text.remove_prefix(end + 1);
     } else {

@@ -13,7 +13,10 @@ namespace {
 void check_credentials(const std::string& text) {
   for (const Credential& credential :
        parse_credentials(text, "passwords").value_or(std::vector<Credential>())) {
-    if (!absl::StrContains(text, credential.username + ":" + credential.password)) std::abort();
+    const std::string line = credential.username + ":" + credential.password;
+    if (!absl::StrContains(text, credential.username) || !absl::StrContains(text, credential.password) ||
+        credential.password.starts_with(' ') || parse_credentials(line, "line") != std::vector{credential})
+      std::abort();
   }
 }
 

@@ -84,6 +84,17 @@ TEST_F(ConfigTest, ExpandsEnvironmentVariablesOnce) {
   EXPECT_EQ(parse_text(format_config(config)).value().node.name, config.node.name);
 }
 
+TEST_F(ConfigTest, RejectsAVariableThatIsNotUtf8) {
+  const std::string text = replace_text("cache-017", "${MEMTIDE_TEST_NAME}");
+  for (const char* value : {"caf\xe9", "\xe9tage", "\xed\xa0\x80"}) {
+    setenv("MEMTIDE_TEST_NAME", value, 1);  // NOLINT(concurrency-mt-unsafe): this test has one thread.
+    EXPECT_THAT(get_error(text),
+                HasSubstr(R"(:2: name: the environment variable "MEMTIDE_TEST_NAME" is not UTF-8)"));
+  }
+  setenv("MEMTIDE_TEST_NAME", "caf\u00e9", 1);  // NOLINT(concurrency-mt-unsafe)
+  EXPECT_EQ(parse_text(text).value().node.name, "caf\u00e9");
+}
+
 TEST_F(ConfigTest, RejectsAnUnsetOrUnterminatedVariable) {
   EXPECT_THAT(get_error(replace_text("cache-017", "${MEMTIDE_TEST_UNSET}")),
               HasSubstr(R"(:2: name: the environment variable "MEMTIDE_TEST_UNSET" is not set)"));
@@ -220,6 +231,11 @@ TEST_F(ConfigTest, TheMetadataOfSmallPagesMustFitTheMemoryLimit) {
   EXPECT_TRUE(fit_to_memory(config, limits));
   config.node.page_bytes = 16 * kKiB;
   EXPECT_FALSE(fit_to_memory(config, limits));
+}
+
+TEST(CredentialsTest, SpacesAroundTheColonAreIgnored) {
+  EXPECT_THAT(parse_credentials("a: 1\nb :\t2: 3\n", "passwords").value(),
+              testing::ElementsAre(Credential{"a", "1"}, Credential{"b", "2: 3"}));
 }
 
 TEST(CredentialsTest, AnyLineEndSeparatesUsersAndUtf16IsRejected) {
