@@ -17,6 +17,8 @@ def assert_installed(prefix, program_path):
     unit = (prefix / "lib/systemd/system/memtide.service").read_text()
     assert f"ExecStart={program_path} serve" in unit and "User=memtide" in unit
     assert "\nStartLimitIntervalSec=0\n" in unit.split("[Service]")[0]
+    assert re.search(r"^After=.*\btime-sync\.target\b", unit, re.MULTILINE)
+    assert "\nProtectSystem=full\n" in unit, "a state_directory such as /srv/memtide must be writable"
     for path in ["bin/memtide-bench", "bin/memtide-sim", "share/man/man1/memtide.1.gz", "share/memtide/alerts.yml",
                  "share/memtide/workloads/demo.toml", "share/doc/memtide/operations.md"]:
         assert (prefix / path).is_file(), path
