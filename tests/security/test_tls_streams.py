@@ -115,6 +115,17 @@ def test_records_may_be_tiny_and_arrive_in_pieces(start_tls_server, client_conte
     assert client.read_bytes(len(expected)) == expected
 
 
+@pytest.mark.parametrize("fragment_bytes", [3, 100])
+def test_client_hello_may_span_records_that_arrive_apart(start_tls_server, client_context, fragment_bytes):
+    client = ManualTlsClient(start_tls_server().get_endpoint("carts"), client_context)
+    hello = client.make_hello()
+    for fragment in (hello[5:5 + fragment_bytes], hello[5 + fragment_bytes:]):
+        client.socket.sendall(hello[:3] + struct.pack(">H", len(fragment)) + fragment)
+        time.sleep(0.2)
+    client.socket.sendall(client.encrypt(b"mn\r\n"))
+    assert client.read_bytes(4) == b"MN\r\n"
+
+
 @pytest.mark.parametrize("update_count, expected_reply", [(5, b"MN\r\n"), (1000, b"")])
 def test_client_may_request_a_limited_number_of_key_updates_between_replies(start_tls_server, update_count,
                                                                             expected_reply):

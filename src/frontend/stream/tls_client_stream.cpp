@@ -40,6 +40,26 @@ size_t measure_whole_records(std::string_view ciphertext) {
   return total_bytes;
 }
 
+// Whether the whole records of `ciphertext` end within a ClientHello that is no longer than one record may
+// be.
+bool ends_within_hello(std::string_view ciphertext) {
+  if (ciphertext.size() >= kMaxWireRecordBytes) return false;
+  std::string message;
+  while (const size_t byte_count = measure_record(ciphertext)) {
+    if (ciphertext.front() == SSL3_RT_HANDSHAKE && byte_count > SSL3_RT_HEADER_LENGTH) {
+      message += ciphertext.substr(SSL3_RT_HEADER_LENGTH, byte_count - SSL3_RT_HEADER_LENGTH);
+    } else if (ciphertext.front() != SSL3_RT_CHANGE_CIPHER_SPEC) {
+      return false;
+    }
+    ciphertext.remove_prefix(byte_count);
+  }
+  if (message.size() < SSL3_HM_HEADER_LENGTH) return !message.empty();
+  const size_t message_bytes =
+      SSL3_HM_HEADER_LENGTH +
+      boost::endian::load_big_u24(reinterpret_cast<const unsigned char*>(&message[1]));
+  return message.size() < message_bytes && message_bytes <= kMaxRecordBytes;
+}
+
 // Empty between calls of a stream.
 ByteBuffer& get_thread_input() {
   static thread_local ByteBuffer input;
@@ -98,7 +118,9 @@ Result<bool> TlsClientStream::continue_handshake(const TlsServerContext& context
       return make_error("the client has closed the connection");
     return false;
   }
-  const size_t record_bytes = measure_whole_records(bytes);
+  // OpenSSL awaits a second ClientHello in this state.
+  const bool may_be_hello = !engine_ || SSL_get_state(engine_->get_connection()) == TLS_ST_EARLY_DATA;
+  const size_t record_bytes = may_be_hello && ends_within_hello(bytes) ? 0 : measure_whole_records(bytes);
   Result<bool> is_finished = false;
   if (static_cast<unsigned char>(bytes.front()) != SSL3_RT_HANDSHAKE && !engine_) {
     send_ciphertext("CLIENT_ERROR this port requires TLS\r\n");

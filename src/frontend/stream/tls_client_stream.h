@@ -35,7 +35,7 @@ class TlsClientStream final : public Stream {
   // finished, which the methods of Stream require. The first request is then still in the socket. `context`
   // counts only until has_started_handshake().
   Result<bool> continue_handshake(const TlsServerContext& context);
-  // False until the first record is complete. The stream holds only that until then.
+  // False until the ClientHello is complete. The stream holds only that until then.
   bool has_started_handshake() const { return engine_.has_value(); }
   bool has_handshake_input() const { return handshake_input_bytes_ > 0; }
   bool is_resumed() const;
