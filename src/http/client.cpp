@@ -128,6 +128,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 }  // namespace
 
+void start_fetch(asio::io_context& context, const HttpCall& call, const HttpClientOptions& options,
+                 Exchange::Callback callback) {
+  std::make_shared<Exchange>(context, call, options, std::move(callback))->start();
+}
+
 std::vector<Result<std::string>> fetch_all(std::span<const HttpCall> calls,
                                            const HttpClientOptions& options) {
   asio::io_context context(1);
@@ -136,10 +141,10 @@ std::vector<Result<std::string>> fetch_all(std::span<const HttpCall> calls,
   std::function<void()> start_next_call = [&] {
     if (next_index == calls.size() || options.stop_token.stop_requested()) return;
     const size_t index = next_index++;
-    std::make_shared<Exchange>(context, calls[index], options, [&, index](Result<std::string> result) {
+    start_fetch(context, calls[index], options, [&, index](Result<std::string> result) {
       results[index] = std::move(result);
       start_next_call();
-    })->start();
+    });
   };
   for (size_t i = 0; i < options.max_concurrency; ++i) start_next_call();
   context.run();

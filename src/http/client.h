@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <span>
 #include <stop_token>
 #include <vector>
@@ -11,6 +12,10 @@
 #include "base/system/address.h"
 #include "base/types.h"
 #include "http/message.h"
+
+namespace boost::asio {
+class io_context;  // NOLINT(readability-identifier-naming)
+}
 
 namespace memtide {
 
@@ -27,6 +32,10 @@ struct HttpClientOptions {
   uint64_t max_response_bytes = kMaxResponseBytes;
   std::stop_token stop_token;  // After a stop request, the calls that have not started fail.
 };
+
+// Calls `callback` from `context`, with a result as of fetch_all. `options` must live until then.
+void start_fetch(boost::asio::io_context& context, const HttpCall& call, const HttpClientOptions& options,
+                 std::function<void(Result<std::string>)> callback);
 
 // Returns the response bodies in the order of `calls`. A status other than 200 is an error that quotes the
 // body. Errors do not name the address.

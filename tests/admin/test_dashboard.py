@@ -7,8 +7,10 @@ import os
 import re
 import shutil
 import signal
+import socket
 import threading
 import time
+from contextlib import ExitStack
 
 import pytest
 from selenium import webdriver
@@ -16,7 +18,8 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from support.fleet import make_tenant
+from support.fleet import make_tenant, split_address
+from support.moves import add_server, move_tenant
 from support.processes import wait_until
 from support.remote_tenant import RemoteTenant
 
@@ -177,12 +180,63 @@ def test_a_dead_server_leaves_a_lasting_notice_and_an_unknown_hit_ratio(fleet, b
     assert re.match(r"lost is dead since \d\d:\d\d\. .* 32 MiB and its tenants: own-lost, sale\.", notice)
     assert ["sale", "1 of 2 shards"] in [row[:2] for row in get_rows(browser, "tenants")]
     assert "no server that answers" in get_text(browser, "details")
+    assert "Unknown until the server answers" in get_text(browser, "trades")
 
     client = entry.connect("sale")
     client.set("key", b"value")
     wait_until(lambda: client.get("key") and "Hit ratio\n–\n100.0% without 1 of 2" in get_text(browser, "totals"))
     entry.run_command("forget", "lost")
     wait_until(lambda: get_text(browser, "problems") == "", "the end of the notice")
+
+
+def test_a_stopped_server_without_tenants_leaves_the_hit_ratio(fleet, browser):
+    entry, spare = fleet.add_server("entry", make_tenant("shop", "8MiB")), fleet.add_server("spare")
+    fleet.start()
+    spare.stop()
+    browser.get(f"http://{entry.admin_address}/")
+    wait_until(lambda: "spare is stopped" in get_text(browser, "problems"), "the notice")
+    assert get_text(browser, "problems").endswith(". It had no tenants.")
+    client = entry.connect("shop")
+    client.set("key", b"value")
+    wait_until(lambda: client.get("key") and "Hit ratio\n100.0%" in get_text(browser, "totals"), "the hit ratio")
+
+
+def test_the_panel_follows_a_moved_shard(fleet, browser):
+    entry, source = (add_server(fleet, name, make_tenant("sale", "8MiB")) for name in ("entry", "source"))
+    destination = add_server(fleet, "target")
+    fleet.start()
+
+    def wait_for_charts(server):
+        wait_until(lambda: get_text(browser, "details-title") == f"sale @ {server.name}"
+                   and browser.find_elements(By.CSS_SELECTOR, ".charts:not(.empty)"), f"the charts at {server.name}")
+
+    url = f"http://{entry.admin_address}/#tenant=sale&node=source"
+    browser.get(url)
+    wait_for_charts(source)
+    move_tenant("sale", source, destination)
+    wait_for_charts(destination)
+    assert browser.current_url.endswith("node=target")
+    browser.get("about:blank")
+    source.stop()
+    browser.get(url)
+    wait_for_charts(destination)
+    # The page may have asked the source before it learned of the move.
+    assert all("status of 502" in entry["message"] for entry in browser.get_log("browser"))
+
+
+def test_pages_on_a_paused_server_leave_the_others_current(fleet, browser):
+    entry, paused = (fleet.add_server(name, make_tenant(f"own-{name}", "8MiB")) for name in ("entry", "paused"))
+    fleet.start()
+    browser.get(f"http://{entry.admin_address}/#tenant=own-entry")
+    wait_until(lambda: "Updated at" in get_text(browser, "data-age"))
+    paused.pause()
+    with ExitStack() as stack:
+        for _ in range(40):  # The requests of 20 other pages.
+            connection = stack.enter_context(socket.create_connection(split_address(entry.admin_address)))
+            connection.sendall(b"GET /v1/trades?node=paused HTTP/1.1\r\n\r\n")
+        wait_until(lambda: "paused" in get_text(browser, "problems") and "Updated at" in get_text(browser, "data-age"),
+                   "a refresh during the pause", timeout=20)
+    paused.send_signal(signal.SIGCONT)
 
 
 def test_a_frozen_server_shows_the_age_of_the_figures(fleet, browser):
@@ -255,6 +309,19 @@ def test_a_click_survives_a_refresh_while_the_button_is_down(mock_fleet, browser
     mock_fleet.wait_for_refresh()
     webdriver.ActionChains(browser).release().perform()
     wait_until(lambda: get_text(browser, "details-title") == "tenant-3 @ a")
+
+
+def test_rows_are_sorted_again_after_a_tap(mock_fleet, browser):
+    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+    point = browser.execute_script("""
+        arguments[0].scrollIntoView({block: 'center'});
+        const {x, y} = arguments[0].getBoundingClientRect();
+        return {x: x + 5, y: y + 5};""", browser.find_element(By.LINK_TEXT, "tenant-3"))
+    browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": [point]})
+    browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
+    wait_until(lambda: get_text(browser, "details-title") == "tenant-3 @ a", "the tapped tenant")
+    mock_fleet.set_ranking(reversed(range(30)))
+    wait_until(lambda: get_names(browser)[0] == "tenant-29", "the new order")
 
 
 def test_a_long_history_has_clock_times_and_its_peak(mock_fleet, browser):

@@ -2,8 +2,10 @@
 
 import http.client
 import json
+import signal
 import socket
 import threading
+import time
 from contextlib import ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -74,6 +76,21 @@ def test_idle_connections_do_not_close_one_that_waits_for_its_response(fleet):
             idle_connections = [stack.enter_context(connect_admin(server)) for _ in range(70)]
             assert idle_connections[0].recv(1) == b""
         assert b" 502 " in request.recv(100)
+
+
+def test_calls_to_a_silent_server_delay_no_other_request(fleet):
+    server, silent, _ = start_servers(fleet, "a", "b", "c")
+    silent.pause()
+    with ExitStack() as stack:
+        requests = [stack.enter_context(connect_admin(server)) for _ in range(30)]
+        for request in requests:
+            request.sendall(b"GET /v1/trades?node=b HTTP/1.1\r\n\r\n")
+        start_time = time.monotonic()
+        assert "trades" in server.get_json("/v1/trades?node=c")
+        assert [absent["node"] for absent in server.get_json("/v1/fleet")["unreachable"]] == ["b"]
+        assert time.monotonic() - start_time < 30, "the timeouts of 1.5 s have added up"
+        assert not any(b" 200 " in request.recv(100) for request in requests)
+    silent.send_signal(signal.SIGCONT)
 
 
 @pytest.mark.own_network

@@ -2,7 +2,7 @@
 
 import {Component, h, render} from 'preact';
 import {TenantDetails, buildTradeRows, loadShard} from './details.jsx';
-import {buildFleet, filterFleet, sumField} from './fleet.js';
+import {buildFleet, filterFleet, locateShard, sumField} from './fleet.js';
 import {formatSize} from './format.js';
 import {DataAge, Notices, Totals} from './overview.jsx';
 import {fetchDocument, startPolling} from './polling.js';
@@ -31,9 +31,11 @@ class Dashboard extends Component {
 
   componentDidUpdate() {
     const {name, node, server} = this.#getSelection();
-    // The first selection goes into the route, so that no refresh changes it.
+    // The first selection, and a shard's new server, go into the route, so that no refresh changes them.
     const defaults = name ? {tenant: name, node} : this.#selectFirstTenant(this.state.route.filter ?? '');
-    if (defaults.node && !readRoute().node && readRoute().tenant === name) navigate(defaults, {replacesEntry: true});
+    const route = readRoute();
+    const isRouteRendered = route.tenant === name && route.node === this.state.route.node;
+    if (defaults.node && defaults.node !== route.node && isRouteRendered) navigate(defaults, {replacesEntry: true});
     this.#pollShard(server ? node : null, name);
   }
 
@@ -44,7 +46,7 @@ class Dashboard extends Component {
   #getSelection() {
     const {route, fleet: {data: fleet}} = this.state;
     const nodes = fleet.tenants.find((tenant) => tenant.name === route.tenant)?.nodes ?? [];
-    const node = route.node ?? nodes[0];
+    const node = locateShard(fleet, route.tenant, route.node);
     return {name: route.tenant, nodes, node, server: nodes.includes(node) ? fleet.servers.find((server) => server.node === node) : null};
   }
 
@@ -78,6 +80,7 @@ class Dashboard extends Component {
   render(_, {route, fleet: {data: fleet, loadTime, error}, shard}) {
     const rows = filterFleet(fleet, route.filter ?? '');
     const selection = this.#getSelection();
+    const hasTrades = !selection.node || (selection.server && shard.data && !shard.error);
     return (
       <div>
         <header>
@@ -94,7 +97,8 @@ class Dashboard extends Component {
           <TenantTable route={route} rows={rows.tenants} />
           <LeaseTable route={route} rows={rows.leases} />
           <TradeTable route={route} title={selection.node ? `Recent trades of ${selection.node}` : 'Recent trades'}
-            rows={selection.server ? buildTradeRows(shard, selection.server) : []} />
+            rows={selection.server ? buildTradeRows(shard, selection.server) : []}
+            emptyText={hasTrades ? 'No trades.' : 'Unknown until the server answers.'} />
           <ServerTable route={route} rows={rows.servers} />
         </main>
       </div>

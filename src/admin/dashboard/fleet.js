@@ -54,6 +54,19 @@ export function buildFleet({servers, tenants, unreachable, stopped, problems}) {
   };
 }
 
+// Returns the server that now has the shard of tenant `name` that was on `node`, or any with that tenant. A shard stays
+// at a server that does not answer.
+export function locateShard({servers, tenants, unreachable, stopped}, name, node) {
+  const nodes = tenants.find((tenant) => tenant.name === name)?.nodes ?? [];
+  const mayHaveShard = (server) => server.node === node && (server.tenants.includes(name) || server.tenant_count > server.tenants.length);
+  if (nodes.includes(node) || [...unreachable, ...stopped].some(mayHaveShard)) return node;
+  const movedShards = servers.find((server) => server.node === node)?.moved_shards ?? [];
+  const shardNames = [node, ...movedShards.filter((moved) => moved.tenant === name).map((moved) => moved.shard)];
+  const home = servers.find((server) => nodes.includes(server.node) &&
+    server.tenants.some((tenant) => tenant.name === name && shardNames.includes(tenant.shard)));
+  return (node && home?.node) ?? nodes[0] ?? node;
+}
+
 export function filterFleet({tenants, leases, servers}, filter) {
   const text = filter.trim().toLowerCase();
   const matchesFilter = (...names) => names.some((name) => name.toLowerCase().includes(text));

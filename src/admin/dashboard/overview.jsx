@@ -31,6 +31,7 @@ function describeAbsentServer(server, loadTime) {
   const omittedCount = server.tenant_count - server.tenants.length;
   const state = {dead: 'is dead', stopped: 'is stopped'}[server.state] ?? `does not answer (${server.error})`;
   const since = 'age_seconds' in server ? ` since ${formatClockTime(loadTime / 1000 - server.age_seconds, {hasSeconds: false})}` : '';
+  if (server.tenant_count === 0) return `${server.node} ${state}${since}. It had no tenants.`;
   return `${server.node} ${state}${since}. The fleet lacks its ${formatSize(server.total_pages * server.page_bytes)} and its tenants: ` +
     `${server.tenants.join(', ')}${omittedCount ? ` and ${omittedCount} more` : ''}.`;
 }
@@ -57,7 +58,8 @@ export function Totals({fleet: {servers, tenants, unreachable, stopped}}) {
   const gets = sumField(tenants, 'gets_per_second');
   const misses = sumField(tenants, 'misses_per_second');
   const hitRatio = formatPercent(gets ? 1 - misses / gets : null);
-  const omission = absentCount > 0 && `without ${absentCount} of ${servers.length + absentCount} servers`;
+  const lacksTenants = sumField([...unreachable, ...stopped], 'tenant_count') > 0;
+  const omission = lacksTenants && `without ${absentCount} of ${servers.length + absentCount} servers`;
   const totals = [
     ['Gets/s', formatCount(gets), omission],
     ['Hit ratio', omission ? NO_VALUE : hitRatio, omission && `${hitRatio} ${omission}`],

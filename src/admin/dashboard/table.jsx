@@ -57,6 +57,7 @@ export class Table extends Component {
   #shown = {view: null, keys: []};
   #body = null;
   #focusedElement = null;
+  #hasPointer = false;  // Unlike :hover, this ends when a finger leaves the screen.
   #scroller = null;
   #resizeObserver = new ResizeObserver(() => markClippedNumbers(this.#scroller));
 
@@ -80,7 +81,7 @@ export class Table extends Component {
 
   #isInUse() {
     const selection = getSelection();
-    return this.#body.matches(':hover, :has(:focus-visible)') || (!selection.isCollapsed && selection.containsNode(this.#body, true));
+    return this.#hasPointer || this.#body.matches(':has(:focus-visible)') || (!selection.isCollapsed && selection.containsNode(this.#body, true));
   }
 
   // Rows keep their positions while the user points at them, tabs through them or selects their text.
@@ -119,7 +120,10 @@ export class Table extends Component {
         <div class="scroller" ref={(scroller) => this.#scroller = scroller ?? this.#scroller} onScroll={(event) => markClippedNumbers(event.currentTarget)}>
           <table>
             <thead><tr>{columns.map((column) => <HeaderCell column={column} order={order} onSort={sortBy} />)}</tr></thead>
-            <tbody ref={(body) => this.#body = body ?? this.#body}>{shownRows.map((row) => this.#renderRow(row))}</tbody>
+            <tbody ref={(body) => this.#body = body ?? this.#body}
+              onPointerEnter={() => this.#hasPointer = true} onPointerLeave={() => this.#hasPointer = false}>
+              {shownRows.map((row) => this.#renderRow(row))}
+            </tbody>
           </table>
         </div>
         <nav>

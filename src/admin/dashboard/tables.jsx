@@ -77,7 +77,7 @@ export function TradeTable(props) {
     {title: 'Gain', key: 'gain', format: formatOptionalCount, help: 'The receiver’s utility per page'},
     {title: 'Loss', key: 'loss', format: formatOptionalCount, help: 'The donor’s utility per page'},
   ];
-  return <Table id="trades" columns={columns} defaultOrder="-time" pageSize={6} emptyText="No trades." {...props} />;
+  return <Table id="trades" columns={columns} defaultOrder="-time" pageSize={6} {...props} />;
 }
 
 export function ServerTable(props) {

@@ -1,8 +1,7 @@
-// Reads other servers on behalf of the dashboard, which may contact only its own origin. Its thread starts
-// with the first request. Call it from one thread.
+// Reads other servers on behalf of the dashboard, which may contact only its own origin. A call that is
+// forwarded to a silent server delays no other request. Call it from one thread.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <stop_token>
@@ -10,10 +9,6 @@
 
 #include "admin/fleet/fleet_client.h"
 #include "base/clock.h"
-
-namespace boost::asio {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}
 
 namespace memtide {
 
@@ -23,7 +18,7 @@ class FleetProxy {
   using Callback = std::function<void(const Result<std::string>&)>;
 
   FleetProxy();
-  // Waits for the calls in progress, and drops the queued ones.
+  // Waits for the status requests in progress, and drops all others.
   ~FleetProxy();
 
   // Every server's status. Requests within one second share a result.
@@ -31,14 +26,16 @@ class FleetProxy {
   void forward_call(HttpCall call, Callback callback);
 
  private:
-  void enqueue_task(std::function<Result<std::string>()> task, Callback callback);
+  class RequestThread;
 
-  // Only the proxy's thread uses these two.
+  // Only status_thread_ uses these two.
   Result<std::string> cached_status_;
   TimePoint cache_expiry_;
-  std::atomic<int> pending_count_ = 0;
   std::stop_source stop_source_;
-  std::unique_ptr<boost::asio::thread_pool> thread_;
+  const HttpClientOptions client_options_;
+  // Each starts with its first request.
+  std::unique_ptr<RequestThread> status_thread_;
+  std::unique_ptr<RequestThread> forwarding_thread_;
 };
 
 }  // namespace memtide
