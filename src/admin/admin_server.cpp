@@ -234,8 +234,8 @@ class AdminRouter final : public AdminServer {
     if (path == "/readyz" && backend_.is_stopping())
       return make_text_response(kHttpServiceUnavailable, "stopping");
     if (path == "/healthz" || path == "/readyz") {
-      return has_closed_ports(*backend_.get_config()) ? make_text_response(kHttpServiceUnavailable, "waiting")
-                                                      : make_text_response(kHttpOk, "ok");
+      return backend_.is_waiting() ? make_text_response(kHttpServiceUnavailable, "waiting")
+                                   : make_text_response(kHttpOk, "ok");
     }
     if (path == "/metrics") {
       return {.headers = {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},

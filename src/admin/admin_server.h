@@ -12,9 +12,9 @@ namespace memtide {
 
 class AdminServer {
  public:
-  // Listens on the configuration's admin_listen. /healthz answers 200 once no port is closed, so start it
-  // after the tenants. `backend` and `usage` must answer calls until the server is destroyed.
-  // `sockets` are those of the previous program, if there is one.
+  // Listens on the configuration's admin_listen. /healthz answers 200 unless the server is waiting, so start
+  // it after the tenants. `backend` and `usage` must answer calls until the server is destroyed. `sockets`
+  // are those of the previous program, if there is one.
   static Result<std::unique_ptr<AdminServer>> start(AdminBackend& backend, UsageRecorder& usage,
                                                     ListeningSockets sockets = {});
 

@@ -3,7 +3,6 @@
 // thread answers.
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -46,9 +45,6 @@ struct NamedCounter {
 
 // Until a server knows which shards have moved, its tenants have no `listen`.
 inline bool has_closed_port(const TenantConfig& tenant) { return tenant.listen.host.empty(); }
-inline bool has_closed_ports(const Config& config) {
-  return std::ranges::any_of(config.tenants, has_closed_port);
-}
 
 struct PlacementSnapshot {
   // One that has moved.
@@ -71,7 +67,7 @@ struct PlacementSnapshot {
 
   std::vector<Shard> shards;                            // Those that have left or reached this server.
   std::shared_ptr<const std::vector<Shard>> directory;  // Those of the whole fleet. May be null.
-  bool is_waiting = false;                              // For its seeds, or for ports that it cannot open.
+  bool is_waiting = false;                              // See AdminBackend.
   std::vector<Move> moves;                              // In progress.
   uint64_t free_bytes = 0;  // The size of the largest tenant that the server can receive.
 };
@@ -129,6 +125,8 @@ class AdminBackend {
   virtual std::shared_ptr<const Config> get_config() = 0;
   // True from the start of a shutdown.
   virtual bool is_stopping() = 0;
+  // True until the server has caught up with its seeds, and has opened its tenants' ports.
+  virtual bool is_waiting() = 0;
   // Called once a second.
   virtual ServerSnapshot get_snapshot() = 0;
   virtual LedgerSnapshot get_ledger() = 0;

@@ -11,6 +11,7 @@ memtide_add_library(server
     placement/directory_entries.cpp
     placement/directory_exchange.cpp
     placement/directory_file.cpp
+    placement/directory_service.cpp
     placement/directory_sync.cpp
     placement/forwarding_service.cpp
     placement/held_clients.cpp

@@ -341,6 +341,8 @@ void Server::update_placement() { placement_->run_due_work(); }
 
 std::shared_ptr<const Config> Server::get_config() { return placement_->get_config(); }
 
+bool Server::is_waiting() { return placement_->is_waiting(); }
+
 ServerSnapshot Server::get_snapshot() {
   PlacementSnapshot placement = placement_->get_snapshot();
   placement.free_bytes = control_->get_free_pool_bytes(*get_config());

@@ -57,6 +57,7 @@ class Server final : public AdminBackend {
 
   std::shared_ptr<const Config> get_config() override;
   bool is_stopping() override { return is_stopping_; }
+  bool is_waiting() override;
   ServerSnapshot get_snapshot() override;
   LedgerSnapshot get_ledger() override;
   std::vector<MemberSnapshot> get_members() override;

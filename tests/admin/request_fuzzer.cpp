@@ -13,6 +13,7 @@ class CheckingBackend final : public AdminBackend {
  public:
   std::shared_ptr<const Config> get_config() override { return std::make_shared<Config>(); }
   bool is_stopping() override { return false; }
+  bool is_waiting() override { return false; }
   ServerSnapshot get_snapshot() override { return {}; }
   LedgerSnapshot get_ledger() override { return {}; }
   std::vector<MemberSnapshot> get_members() override { return {}; }

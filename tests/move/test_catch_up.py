@@ -113,8 +113,9 @@ def test_replaced_home_keeps_the_port_of_its_lost_shard_free_and_reports_the_sha
     refusal = witness.run_command("endpoints", "--format", "twemproxy", expected_code=2)
     assert refusal.stdout == "" and 'serves shard "a"' in refusal.stderr
     assert list(get_endpoints(witness, "prices")) == ["d"]
-    assert "may use that port" in other.run_command("move", "prices", "--to", "b", "--listen", address,
-                                                    expected_code=1).stderr
+    for name in "bc":  # All servers share one host.
+        assert "may use that port" in other.run_command("move", "prices", "--to", name, "--listen", address,
+                                                        expected_code=1).stderr
 
     home.config["tenant"] = [make_tenant("carts", "16MiB", shard="a", listen=address)]
     home.apply_config()
@@ -227,6 +228,19 @@ def test_replacements_under_other_names_keep_their_shards(fleet, servers):
     assert get_endpoints(witness, "carts") == {"a": split_address(address)}
     assert move_tenant("carts", home, source) == source.get_endpoint("carts")
     assert get_endpoints(witness, "carts") == {"a": source.get_endpoint("carts")}
+
+
+def test_reload_starts_no_shard_that_another_server_has(fleet, servers):
+    source, home, _, other = servers
+    other.config["tenant"].append(make_tenant("carts", "16MiB", shard="a"))
+    other.write_config()
+    assert "two homes" in other.run_command("reload", expected_code=1).stderr
+    move_tenant("carts", source, home)
+    wait_for_saved_move(other, "carts", 1)
+    assert 'has moved to "b"' in other.run_command("reload").stderr
+    assert 'tenant_started tenant="carts"' not in other.read_log()
+    upgrade_server(other)
+    assert list_tenants(other) == ["prices"]
 
 
 def test_audit_and_endpoints_fail_if_two_servers_serve_a_shard(fleet):

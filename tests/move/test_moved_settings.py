@@ -6,7 +6,7 @@ import pytest
 
 from support.certificates import issue_certificate
 from support.fleet import make_tenant
-from support.moves import add_server, list_tenants, move_tenant
+from support.moves import TRADING, add_server, list_tenants, move_tenant
 from support.placement import get_placement_path, get_value, store_value
 from support.processes import run_memtide, scale_timeout, wait_until
 
@@ -64,3 +64,18 @@ def test_received_tenant_follows_its_servers_new_address(fleet):
     store_value(("127.0.0.3", 11211), b"1")
     wait_until(lambda: "127.0.0.3" in get_placement_path(source).read_text())
     assert get_value(source.get_endpoint("carts")) == b"1"
+
+
+def test_tenant_keeps_the_idle_age_that_it_has_inherited(fleet):
+    source = fleet.add_server("a", make_tenant("carts", "16MiB"), trading=TRADING | {"idle_age": "7d"})
+    home = fleet.add_server("b", trading=TRADING | {"idle_age": "5s"})
+    fleet.start()
+    address = fleet.reserve_address()
+    move_tenant("carts", source, home, "--listen", address)
+    home.config["tenant"] = [make_tenant("carts", "16MiB", shard="a", listen=address, idle_age="7d")]
+    home.write_config()
+    assert "with 0 changes" in home.run_command("reload").stdout
+    move_tenant("carts", home, source)
+    del home.config["tenant"][0]["idle_age"]
+    home.apply_config()
+    assert "idle_age" in source.run_command("move", "carts", "--to", "b", expected_code=1).stderr

@@ -178,6 +178,13 @@ bool follow_directory(PlacementRecords& records, const ShardDirectory& directory
   return has_changed;
 }
 
+void locate_new_tables(PlacementRecords& records, const ShardDirectory& directory, const Config& file) {
+  for (const TenantConfig& table : file.tenants) {
+    const ShardId id{table.name, file.get_shard(table)};
+    if (records.find_placement(id) == nullptr) records.adopt_location(directory.find_location(id), file);
+  }
+}
+
 bool publish_records(PlacementRecords& records, ShardDirectory& directory, const Config& file,
                      const Config& config, const std::set<std::string>& moving_tenants) {
   const uint64_t digest = directory.get_digest();

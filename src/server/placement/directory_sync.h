@@ -21,6 +21,10 @@ void catch_up_records(PlacementRecords& records, ShardDirectory& directory, cons
 bool follow_directory(PlacementRecords& records, const ShardDirectory& directory, const Config& config,
                       const std::set<std::string>& moving_tenants);
 
+// Records where the shards of `file` are that `records` lack, so that a new table starts no shard that is
+// elsewhere. `file` has the default shards.
+void locate_new_tables(PlacementRecords& records, const ShardDirectory& directory, const Config& file);
+
 // Enters this server's shards and ports in the directory, and releases the ports that it has given up.
 // Returns true if the directory has changed meanwhile.
 bool publish_records(PlacementRecords& records, ShardDirectory& directory, const Config& file,

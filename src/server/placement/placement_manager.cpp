@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 #include <thread>
 
 #include "base/log.h"
@@ -18,22 +16,11 @@ namespace {
 
 using Context = ControlLoop::Context;
 
-// A changed directory is exchanged once a second for this long, and afterwards at this interval.
-constexpr Duration kExchangeInterval = std::chrono::seconds(10);
 // For the connections that were within a value at the commit.
 constexpr Duration kPartialValueTimeout = std::chrono::seconds(30);
 // A tenant that waits for a silent lender stops later.
 constexpr Duration kStopTimeout = std::chrono::seconds(10);
 constexpr Duration kStopPollInterval = std::chrono::milliseconds(2);
-
-// Between the attempts to catch up, unless a server joins or starts an exchange itself.
-constexpr Duration kMinCatchUpInterval = std::chrono::milliseconds(50);
-constexpr Duration kMaxCatchUpInterval = std::chrono::seconds(3);
-constexpr Duration kCatchUpPollInterval = std::chrono::milliseconds(10);
-constexpr Duration kWaitLogInterval = std::chrono::seconds(10);
-// A move's majority gets further attempts for this long.
-constexpr Duration kReplicationRetryTime = std::chrono::seconds(3);
-constexpr Duration kReplicationRetryInterval = std::chrono::milliseconds(200);
 
 PlacementSnapshot::Shard describe_location(const ShardLocation& location) {
   return {.tenant = location.id.tenant,
@@ -42,13 +29,6 @@ PlacementSnapshot::Shard describe_location(const ShardLocation& location) {
           .move_count = location.move_count,
           .revision = location.address_revision,
           .is_removed = location.is_removed};
-}
-
-std::vector<MemberSnapshot> list_other_members(ControlLoop& control) {
-  std::vector<MemberSnapshot> members =
-      control.run_task([](const Context& context) { return context.tracker.get_members(); });
-  members.erase(members.begin());
-  return members;
 }
 
 void log_failure(const Result<>& result, const char* action) {
@@ -61,12 +41,11 @@ void log_failure(const Result<>& result, const char* action) {
 PlacementManager::PlacementManager(ControlLoop& control, std::shared_ptr<const Config> config,
                                    InitialPlacement initial, const std::vector<SavedForwarder>& forwarders)
     : control_(control),
-      connector_(
-          *control.run_task([](const Context& context) { return &context.transport.get_connector(); })),
       directory_file_(std::make_shared<ReplacedFile>(
           get_state_path(initial.file, initial.config_path, "directory"), "directory")),
       records_file_(get_state_path(initial.file, initial.config_path, "placement"), "placement"),
       directory_(std::move(initial.directory)),
+      exchanges_(control, directory_),
       forwarding_(control, *directory_, initial.file.node.name),
       file_(initial.records.apply_default_shards(std::move(initial.file))),
       records_(std::move(initial.records)),
@@ -74,16 +53,9 @@ PlacementManager::PlacementManager(ControlLoop& control, std::shared_ptr<const C
       is_new_name_(initial.is_new_name),
       has_caught_up_(initial.has_caught_up),
       config_(std::move(config)) {
-  recovery_->set_operator_key(file_.node.operator_key);
+  exchanges_.get_secret_recovery().set_operator_key(file_.node.operator_key);
   publish_state();
-  control_.run_task([&](const Context& context) {
-    context.transport.set_channel_handler(Channel::kPlacement, [directory = directory_, recovery = recovery_](
-                                                                   TcpSocket socket, PeerSession session) {
-      const auto executor = socket.get_executor();
-      spawn_task(executor,
-                 answer_directory_exchange(directory, recovery, std::move(socket), std::move(session)));
-    });
-  });
+  exchanges_.start_answering();
   for (const SavedForwarder& saved : forwarders) {
     const ShardId id{saved.tenant, saved.shard};
     if (const Result<> prepared = forwarding_.prepare_forwarder(id); !prepared)
@@ -99,48 +71,21 @@ PlacementManager::PlacementManager(ControlLoop& control, std::shared_ptr<const C
   if (has_caught_up_) {
     log_ignored_tables();
   } else {
-    catch_up_thread_ = std::jthread([this, members = initial.saved_members](const std::stop_token& stop) {
-      wait_for_majority(stop, members);
-    });
+    catch_up_thread_ =
+        std::jthread([this, members = initial.saved_members, stop = catch_up_stop_.get_token()] {
+          pthread_setname_np(pthread_self(), "catch-up");
+          if (!exchanges_.wait_for_majority([this] { return get_config()->node; }, members, stop)) return;
+          const std::scoped_lock lock(mutex_);
+          finish_catch_up();
+        });
   }
 }
 
-void PlacementManager::wait_for_majority(const std::stop_token& stop,
-                                         const std::optional<std::vector<std::string>>& members) {
-  pthread_setname_np(pthread_self(), "catch-up");
-  const auto count_members = [&] {
-    return std::ranges::count_if(list_other_members(control_), &MemberSnapshot::is_member);
-  };
-  TimePoint log_time = Clock::now() + kMaxCatchUpInterval;
-  for (Duration interval = kMinCatchUpInterval; !stop.stop_requested() && !has_caught_up_;
-       interval = std::min(2 * interval, kMaxCatchUpInterval)) {
-    const auto member_count = count_members();
-    DirectoryQuorum quorum(directory_, {get_config()->node, members}, ExchangeGoal::kMerge);
-    try {
-      quorum.run_round(connector_, stop);
-    } catch (const std::exception& error) {  // The system refused a descriptor.
-      log_failure(make_error("{}", error.what()), "ask the seeds");
-    }
-    for (const TimePoint deadline = Clock::now() + interval;
-         !quorum.has_majority() && !stop.stop_requested() && Clock::now() < deadline &&
-         count_members() <= member_count;)
-      std::this_thread::sleep_for(kCatchUpPollInterval);
-    if (quorum.has_majority()) {
-      const std::scoped_lock lock(mutex_);
-      finish_catch_up();
-    } else if (Clock::now() >= log_time) {
-      log_time = Clock::now() + kWaitLogInterval;
-      log_event(
-          LogLevel::kWarning, "waiting_for_seeds", "cause={:?} action={:?}",
-          "the server opens its tenants' ports once it knows which shards have moved; " +
-              quorum.describe_missing_peers(),
-          "start them, correct `seeds` and reload, or run `memtide reload --force` if no shard has left");
-    }
-  }
-}
+PlacementManager::~PlacementManager() { catch_up_stop_.request_stop(); }
 
 void PlacementManager::finish_catch_up() {
   if (has_caught_up_) return;
+  catch_up_stop_.request_stop();
   catch_up_records(records_, *directory_, file_, is_new_name_);
   file_ = records_.apply_default_shards(std::move(file_));
   has_caught_up_ = true;
@@ -163,12 +108,17 @@ std::shared_ptr<const Config> PlacementManager::get_config() const {
 
 PlacementSnapshot PlacementManager::get_snapshot() const {
   std::map<ShardId, ForwardingCounters> counters = forwarding_.get_counters();
+  const bool waits = is_waiting();
   const std::scoped_lock lock(snapshot_mutex_);
   PlacementSnapshot snapshot = snapshot_;
-  snapshot.is_waiting = !has_caught_up_ || has_closed_ports(*config_);
+  snapshot.is_waiting = waits;
   for (PlacementSnapshot::Shard& shard : snapshot.shards)
     shard.forwarding = counters[{shard.tenant, shard.shard}];
   return snapshot;
+}
+
+bool PlacementManager::is_waiting() const {
+  return !has_caught_up_ || std::ranges::any_of(get_config()->tenants, has_closed_port);
 }
 
 void PlacementManager::run_due_work() {
@@ -177,27 +127,13 @@ void PlacementManager::run_due_work() {
   const TimePoint now = Clock::now();
   release_partial_values(now);
   if (needs_apply_) log_failure(apply_config(/*must_fit=*/false), "apply the placement records");
-  if (recovery_->restore_secrets(records_) || directory_->get_digest() != adopted_digest_) sync_records();
+  if (exchanges_.get_secret_recovery().restore_secrets(records_) ||
+      directory_->get_digest() != adopted_digest_)
+    sync_records();
   update_forwarders();
   records_file_.retry_save();
   directory_file_->retry_save();
-  exchange_with_random_member(now);
-  offer_due_secrets(now);
-}
-
-void PlacementManager::exchange_with_random_member(TimePoint now) {
-  const bool has_exchanged = directory_->has_exchanged();
-  if (has_exchanged && adopted_digest_ == 0) return;
-  if (now < next_exchange_time_ && (!has_exchanged || now >= change_time_ + kExchangeInterval)) return;
-  std::vector<MemberSnapshot> members = list_other_members(control_);
-  std::erase_if(members, [&](const MemberSnapshot& member) {
-    return !member.is_member() || member.node.page_bytes != file_.node.page_bytes;
-  });
-  if (members.empty()) return;
-  // Retries back off, since their handshakes could keep overloaded peers from finishing any in time.
-  retry_interval_ = std::min(2 * retry_interval_, kExchangeInterval);
-  next_exchange_time_ = now + (has_exchanged ? kExchangeInterval : retry_interval_);
-  exchange_directory({members[generate_secret() % members.size()].node.peer_address});
+  exchanges_.start_due_exchanges(file_.node, records_, now);
 }
 
 Result<Move> PlacementManager::start_departure(const std::string& tenant, const NodeIdentity& destination,
@@ -244,6 +180,7 @@ Result<Move> PlacementManager::start_departure(const std::string& tenant, const 
   placement.location = pending.commit_pending_move();
   TenantOffer offer{placement.location, placement.secret, node.zone, format_tenant(moved),
                     listen.has_value()};
+  offer.default_idle_age = file_.trading.idle_age;
   offer.authorization = offer.compute_authorization(node.operator_key);
   move.settings = encode_state(offer);
   return forwarding_.prepare_forwarder(id).map([&] {
@@ -284,7 +221,7 @@ Result<std::vector<std::string>> PlacementManager::stop_forwarding(const std::st
     placement.old_address.reset();
   }
   sync_records(/*announces=*/false);
-  announce_directory();
+  exchanges_.announce_directory(file_.node, records_);
   lock.unlock();
   if (const Result<> saved = records_file_.wait_for_save(); !saved)
     return make_error("the addresses are closed, but may forward again after a restart: {}", saved.error());
@@ -295,7 +232,7 @@ size_t PlacementManager::forget_server(const std::string& node) {
   const std::scoped_lock lock(mutex_);
   const size_t shard_count = node == file_.node.name ? 0 : mark_shards_removed(*directory_, node);
   sync_records();
-  if (shard_count > 0) announce_directory();
+  if (shard_count > 0) exchanges_.announce_directory(file_.node, records_);
   return shard_count;
 }
 
@@ -310,7 +247,10 @@ Result<Config> PlacementManager::derive_config(const Config& loaded_file) const 
         return make_error("tenant {:?} is moving, so its table cannot change now; try again", tenant.name);
     }
   }
-  return records_.override_config(file).map([&](Config config) {
+  PlacementRecords records = records_;
+  locate_new_tables(records, *directory_, file);
+  if (Result<> checked = check_new_tables(file, records); !checked) return tl::unexpected(checked.error());
+  return records.override_config(file).map([&](Config config) {
     for (const auto& [name, tenant] : moving_tenants_) {
       std::erase_if(config.tenants, [&](const TenantConfig& other) { return other.name == tenant.name; });
       config.tenants.push_back(tenant);
@@ -319,23 +259,45 @@ Result<Config> PlacementManager::derive_config(const Config& loaded_file) const 
   });
 }
 
+// The directory lacks a shard that has never moved, but its name is then that of its server.
+Result<> PlacementManager::check_new_tables(const Config& file, const PlacementRecords& records) const {
+  for (const TenantConfig& table : file.tenants) {
+    const ShardId id{table.name, file.get_shard(table)};
+    if (id.shard == file.node.name || find_shard(file_, id) != nullptr ||
+        records.find_placement(id) != nullptr || list_moving_tenants().contains(id.tenant))
+      continue;
+    for (const MemberSnapshot& member : list_other_members(control_)) {
+      if (member.is_member() && member.node.name == id.shard &&
+          std::ranges::count(member.summary.tenant_names, id.tenant) > 0)
+        return make_error(
+            "server {0:?} runs tenant {1:?}, so shard {0:?} would have two homes; move it first", id.shard,
+            id.tenant);
+    }
+  }
+  return {};
+}
+
 void PlacementManager::adopt_config(Config file, std::shared_ptr<const Config> config) {
   file_ = records_.apply_default_shards(std::move(file));
-  recovery_->set_operator_key(file_.node.operator_key);
+  exchanges_.get_secret_recovery().set_operator_key(file_.node.operator_key);
   {
     const std::scoped_lock lock(snapshot_mutex_);
     config_ = std::move(config);
   }
   needs_apply_ = false;
-  if (has_caught_up_) records_.adopt_config(file_);
+  if (!has_caught_up_) return;
+  locate_new_tables(records_, *directory_, file_);
+  records_.adopt_config(file_);
   sync_records();
   log_failure(records_file_.wait_for_save(), "save the placement file");
 }
 
 std::string PlacementManager::describe_ignored_tables(const Config& file) const {
   const Config tables = records_.apply_default_shards(file);
+  PlacementRecords records = records_;
+  locate_new_tables(records, *directory_, tables);
   std::vector<std::string> descriptions;
-  for (const auto& [id, placement] : records_.placements) {
+  for (const auto& [id, placement] : records.placements) {
     if (placement.location.node != file.node.name && find_shard(tables, id) != nullptr)
       descriptions.push_back(
           fmt::format("tenant {:?} has moved to {:?}", id.tenant, placement.location.node));
@@ -359,21 +321,8 @@ std::string PlacementManager::format_records() const {
 }
 
 Result<> PlacementManager::wait_until_replicated() {
-  QuorumPeers peers{.node = get_config()->node, .members = std::vector<std::string>()};
-  for (const MemberSnapshot& member : list_other_members(control_))
-    peers.members->push_back(member.node.peer_address);
-  if (Result<> saved = records_file_.wait_for_save(); !saved) return saved;
-  DirectoryQuorum quorum(directory_, std::move(peers), ExchangeGoal::kSave);
-  try {
-    for (const TimePoint deadline = Clock::now() + kReplicationRetryTime; !quorum.run_round(connector_);
-         std::this_thread::sleep_for(kReplicationRetryInterval)) {
-      if (Clock::now() >= deadline)
-        return make_error("too few servers have saved the move: {}", quorum.describe_missing_peers());
-    }
-  } catch (const std::exception& error) {  // The system refused a descriptor.
-    return make_error("cannot ask the seeds to save the move: {}", error.what());
-  }
-  return {};
+  return records_file_.wait_for_save().and_then(
+      [&] { return exchanges_.replicate_directory(get_config()->node); });
 }
 
 Result<> PlacementManager::record_departure(const Move& move) {
@@ -446,7 +395,7 @@ void PlacementManager::forward_clients(const Move& move) {
       !address.unix_socket.empty() || is_same_machine(move.source_address, move.destination_address));
   departure.endpoint = std::move(clients.endpoint);
   forwarding_.start_forwarding(id, address, sockets, std::move(clients.relays));
-  announce_directory();
+  exchanges_.announce_directory(file_.node, records_);
 }
 
 void PlacementManager::remove_tenant(const Move& move) {
@@ -475,9 +424,9 @@ Result<std::string> PlacementManager::admit_tenant(const Move& move, uint32_t pa
     return make_error("a tenant {:?} is moving there already", move.tenant);
   TenantOffer offer;
   Result<TenantConfig> tenant = decode_state(move.settings, offer).and_then([&] {
-    return is_repeated
-               ? moving_tenants_.at(move.tenant)
-               : place_tenant(move, offer, file_, *config_, records_, directory_->find_ports(file_.node));
+    return is_repeated ? moving_tenants_.at(move.tenant)
+                       : place_tenant(move, offer, file_, *config_, records_,
+                                      directory_->find_reserved_ports(file_.node));
   });
   if (!tenant) return tl::unexpected(tenant.error());
   const ShardId& id = offer.location.id;
@@ -592,7 +541,7 @@ Result<> PlacementManager::confirm_arrival(const Move& move) {
   lock.lock();
   admissions_.erase(move.tenant);
   sync_records(/*announces=*/false);
-  announce_directory();
+  exchanges_.announce_directory(file_.node, records_);
   return {};
 }
 
@@ -626,8 +575,7 @@ Result<> PlacementManager::apply_config(bool must_fit, const ListeningSockets& s
 
 void PlacementManager::sync_records(bool announces) {
   if (!has_caught_up_) return;
-  const uint64_t digest = directory_->get_digest();
-  if (std::exchange(adopted_digest_, digest) != digest) change_time_ = Clock::now();
+  adopted_digest_ = directory_->get_digest();
   const std::set<std::string> moving_tenants = list_moving_tenants();
   if (follow_directory(records_, *directory_, *config_, moving_tenants))
     log_failure(apply_config(/*must_fit=*/false), "follow a move that the fleet knows");
@@ -649,7 +597,7 @@ void PlacementManager::sync_records(bool announces) {
     const std::scoped_lock lock(snapshot_mutex_);
     snapshot_.directory = std::move(homes);
   }
-  if (has_published && announces) announce_directory();
+  if (has_published && announces) exchanges_.announce_directory(file_.node, records_);
 }
 
 void PlacementManager::publish_state() {
@@ -707,33 +655,6 @@ void PlacementManager::update_forwarders() {
     set_unix_socket_modes(addresses);
     forwarding_.start_forwarding(id, *placement.old_address, sockets->at(id.tenant), {});
   }
-}
-
-void PlacementManager::exchange_directory(std::set<std::string> addresses) {
-  const std::string own_address = to_string(file_.node.peer_advertise);
-  addresses.erase(own_address);
-  addresses.erase(to_string(file_.node.peer_listen));
-  for (const std::string& address : addresses) {
-    asio::co_spawn(
-        control_.get_io_context(),
-        exchange_directory_with(directory_, connector_, own_address, address, ExchangeGoal::kMerge),
-        asio::detached);
-  }
-}
-
-void PlacementManager::announce_directory() {
-  const std::vector<std::string> homes = list_known_homes(records_);
-  std::set<std::string> addresses(homes.begin(), homes.end());
-  for (const HostPort& seed : file_.node.seeds) addresses.insert(to_string(seed));
-  exchange_directory(std::move(addresses));
-}
-
-void PlacementManager::offer_due_secrets(TimePoint now) {
-  if (forwarding_.get_counters().empty()) return;
-  for (const SecretRecovery::Offer& offer :
-       recovery_->list_due_offers(records_, list_other_members(control_), now))
-    spawn_task(control_.get_io_context().get_executor(),
-               offer_secrets(directory_, recovery_, connector_, offer));
 }
 
 void PlacementManager::release_partial_values(TimePoint now) {

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "server/placement/directory_service.h"
 #include "server/placement/forwarding_service.h"
 #include "server/placement/initial_placement.h"
 #include "server/placement/tenant_offer.h"
@@ -20,9 +21,14 @@ class PlacementManager final : public PlacementHost {
   // `control` runs with `config`, and outlives the manager. `forwarders` are those of the previous program.
   PlacementManager(ControlLoop& control, std::shared_ptr<const Config> config, InitialPlacement initial,
                    const std::vector<SavedForwarder>& forwarders);
+  ~PlacementManager();
+  PlacementManager(const PlacementManager&) = delete;
+  PlacementManager& operator=(const PlacementManager&) = delete;
 
   std::shared_ptr<const Config> get_config() const;
   PlacementSnapshot get_snapshot() const;
+  // See AdminBackend.
+  bool is_waiting() const;
   // Spreads and adopts locations, and retries what has failed. Call it about once a second.
   void run_due_work();
 
@@ -81,9 +87,7 @@ class PlacementManager final : public PlacementHost {
     std::unique_ptr<TenantEndpoint> endpoint;  // From forward_clients until remove_tenant.
   };
 
-  // These two must not have the mutex.
-  void wait_for_majority(const std::stop_token& stop, const std::optional<std::vector<std::string>>& members);
-  // Returns once this server has saved its records, and a majority the directory.
+  // Returns once this server has saved its records, and a majority the directory. Must not have the mutex.
   Result<> wait_until_replicated();
 
   // All of these require the mutex.
@@ -94,22 +98,17 @@ class PlacementManager final : public PlacementHost {
   // Passes the state to the forwarders, the directory and get_snapshot.
   void publish_state();
   void update_forwarders();
+  Result<> check_new_tables(const Config& file, const PlacementRecords& records) const;
   void log_ignored_tables() const;
   void settle_arrival(const Arrival& arrival);
-  void exchange_with_random_member(TimePoint now);
-  void exchange_directory(std::set<std::string> addresses);
-  // With the seeds, and the homes of the shards that this server has had.
-  void announce_directory();
-  void offer_due_secrets(TimePoint now);
   void release_partial_values(TimePoint now);
   std::set<std::string> list_moving_tenants() const;
 
   ControlLoop& control_;
-  const PeerConnector& connector_;
   const std::shared_ptr<ReplacedFile> directory_file_;
   ReplacedFile records_file_;
   const std::shared_ptr<ShardDirectory> directory_;
-  const std::shared_ptr<SecretRecovery> recovery_ = std::make_shared<SecretRecovery>();
+  DirectoryService exchanges_;
   ForwardingService forwarding_;
 
   std::mutex mutex_;
@@ -125,15 +124,13 @@ class PlacementManager final : public PlacementHost {
   std::map<std::string, TenantConfig> moving_tenants_;  // Those that have pages here, and no endpoint.
   std::map<std::string, TimePoint> partial_value_deadlines_;
   uint64_t adopted_digest_ = 0;  // Of the directory.
-  TimePoint next_exchange_time_;
-  Duration retry_interval_ = std::chrono::seconds(1);  // Until the first exchange has succeeded.
-  TimePoint change_time_;                              // Of that digest.
 
   mutable std::mutex snapshot_mutex_;
   std::shared_ptr<const Config> config_;  // Changes under both mutexes.
   PlacementSnapshot snapshot_;
 
-  std::jthread catch_up_thread_;  // Runs wait_for_majority.
+  std::stop_source catch_up_stop_;
+  std::jthread catch_up_thread_;  // Waits for a majority, and then calls finish_catch_up.
 };
 
 }  // namespace memtide

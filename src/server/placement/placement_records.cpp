@@ -213,7 +213,7 @@ bool PlacementRecords::adopt_location(const ShardLocation& location, const Confi
   placement.location = location;
   if (is_here) {
     placement.old_address.reset();
-  } else if (tenant != nullptr && location.is_signed_with(placement.secret)) {
+  } else if (tenant != nullptr && !has_closed_port(*tenant) && location.is_signed_with(placement.secret)) {
     placement.old_address = select_old_address(
         *tenant, is_same_machine(to_string(config.node.peer_advertise), location.peer_address));
   }

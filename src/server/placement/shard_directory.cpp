@@ -67,6 +67,21 @@ PortAssignments ShardDirectory::find_ports(const NodeConfig& node) const {
   return ports;
 }
 
+PortAssignments ShardDirectory::find_reserved_ports(const NodeConfig& node) const {
+  const std::string machine_address = get_machine_address(node);
+  const auto get_host = [](const std::string& address) { return address.substr(0, address.rfind(':')); };
+  PortAssignments ports = find_ports(node);
+  std::erase_if(ports, [](const auto& entry) { return entry.second.is_released; });
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, assignment] : ports_) {
+    if (!assignment.is_released && assignment.node != node.name &&
+        assignment.machine_address != machine_address &&
+        get_host(assignment.machine_address) == get_host(machine_address))
+      ports.emplace(assignment.port, assignment);
+  }
+  return ports;
+}
+
 DirectoryEntries ShardDirectory::list_entries() const {
   const std::scoped_lock lock(mutex_);
   return copy_entries();

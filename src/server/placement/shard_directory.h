@@ -24,6 +24,8 @@ class ShardDirectory {
   ShardLocation find_location(const ShardId& id) const;
   // Those of the server `node`, and for its other ports those of an earlier server on its machine.
   PortAssignments find_ports(const NodeConfig& node) const;
+  // Those of find_ports that are not released, and those of the other servers on the same host.
+  PortAssignments find_reserved_ports(const NodeConfig& node) const;
   DirectoryEntries list_entries() const;
   // Of the entries. It is 0 without any.
   uint64_t get_digest() const;

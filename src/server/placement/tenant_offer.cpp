@@ -32,13 +32,12 @@ Result<> check_addresses(const TenantConfig& tenant, const Config& config, const
                          const PortAssignments& ports) {
   return records.check_addresses(config, tenant).and_then([&]() -> Result<> {
     const auto entry = ports.find(tenant.listen.port);
-    if (entry == ports.end() || entry->second.is_released ||
-        entry->second.id == ShardId{tenant.name, config.get_shard(tenant)})
-      return {};
+    if (entry == ports.end() || entry->second.id == ShardId{tenant.name, config.get_shard(tenant)}) return {};
     return make_error(
         "tenant {:?} cannot listen on {}: clients of shard {:?} of tenant {:?} may use that port until "
-        "`memtide stop-forwarding`",
-        tenant.name, to_string(tenant.listen), entry->second.id.shard, entry->second.id.tenant);
+        "`memtide stop-forwarding` at {:?}",
+        tenant.name, to_string(tenant.listen), entry->second.id.shard, entry->second.id.tenant,
+        entry->second.node);
   });
 }
 
@@ -159,7 +158,13 @@ Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, co
   // The secret may differ from the known one, since a home that was replaced has a new one.
   if (known != nullptr && offer.location.move_count <= known->location.move_count)
     return make_error("it has a conflicting record, which puts that shard on {:?}", known->location.node);
+  if (!tenant->idle_age && offer.default_idle_age != config.trading.idle_age)
+    tenant->idle_age = offer.default_idle_age;
   if (const TenantConfig* configured = find_shard(file, id)) {
+    // Whether the table or [trading] has the value makes no difference.
+    if (tenant->idle_age.value_or(config.trading.idle_age) ==
+        configured->idle_age.value_or(config.trading.idle_age))
+      tenant->idle_age = configured->idle_age;
     tenant = select_configured_tenant(*configured, *tenant, offer.has_fixed_address);
   } else if (!offer.has_fixed_address && known != nullptr && known->old_address) {
     tenant->listen = known->old_address->listen;
