@@ -118,5 +118,36 @@ TEST(ExpiryTest, ATouchMovesTheExpiryOfALargeValue) {
   EXPECT_EQ(harness.get_usage().live_bytes, 0);
 }
 
+TEST(ExpiryTest, ItemsThatATouchHasExpiredLeaveAScannedSegment) {
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 256});
+  TestClient client(harness);
+  for (uint32_t index = 0; index < 10'000; ++index)
+    store_range(client, index, 1, 200, index % 10 == 0 ? 1 : 3600);
+  pass_seconds(harness, 2);
+  ASSERT_EQ(harness.get_usage().item_count, 9000);
+  const OperationOptions options{.new_expiry = -1, .record_use = RecordUse::kNone, .is_touch_only = true};
+  for (uint32_t index = 1; index < 10'000; index += 10)
+    client.execute_operation({.opcode = Opcode::kTouch, .key = make_key(index), .options = &options});
+  pass_seconds(harness, 1);
+  EXPECT_EQ(harness.get_usage().item_count, 8000);
+}
+
+TEST(ExpiryTest, FewLargeRemoteItemsExpireOnTimeAmongSmallOnes) {
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 16, .remote_pages = 32});
+  TestClient client(harness);
+  constexpr uint32_t kLargeCount = 4000;
+  constexpr uint32_t kSmallPerLarge = 40;
+  for (uint32_t index = 0; index < kLargeCount; ++index) {
+    store_range(client, index, 1, 4000, 1 + (index % 4));
+    store_range(client, kLargeCount + (index * kSmallPerLarge), kSmallPerLarge, 10, 3600);
+  }
+  ASSERT_GT(harness.get_counter(Counter::kDemotedBytes), 4 * kMiB);
+  for (uint32_t second = 1; second <= 4; ++second) {
+    pass_seconds(harness, 1);
+    EXPECT_EQ(harness.get_usage().item_count,
+              (kLargeCount * (kSmallPerLarge + 1)) - (second * kLargeCount / 4));
+  }
+}
+
 }  // namespace
 }  // namespace memtide

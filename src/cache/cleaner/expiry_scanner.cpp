@@ -49,7 +49,9 @@ Job::Progress ExpiryScanner::run_step(const JobContext& context) {
   if (!log.is_complete(*segment)) return Progress::kPolling;
   if (offset_ == 0) {
     start_time_ = context.unix_now;
-    segment->expiry_scan_time = kNeverExpires;
+    // A touch can have given a record an expiry from before the last scan.
+    min_expiry_ = std::clamp(segment->expiry_scan_time.exchange(kNeverExpires), 1U,
+                             segment->maintenance.scanned_time + 1);
   }
   const char* bytes = log.get_slot_address(segment->slot);
   for (size_t count = 0; count < kRecordsPerStep && offset_ < segment->get_used_bytes(); ++count) {
@@ -58,7 +60,7 @@ Job::Progress ExpiryScanner::run_step(const JobContext& context) {
       scan_chunk(context, *segment, record);
     } else if (const UnixSeconds expiry = record.get_expiry(); expiry > context.unix_now) {
       expiring_records_.push_back({expiry, offset_});
-    } else if (expiry > segment->maintenance.scanned_time) {
+    } else if (expiry >= min_expiry_) {
       remove_if_expired(context.store, *segment, offset_, context.unix_now, context.state);
     }
     offset_ += record.get_size() + segment->get_tag_bytes();

@@ -23,6 +23,7 @@ class ExpiryScanner final : public Job {
   void schedule_next_scan(const JobContext& context, Segment& segment);
 
   UnixSeconds start_time_ = 0;
+  UnixSeconds min_expiry_ = 0;  // The records that expired earlier have been removed.
   uint32_t offset_ = 0;
   std::vector<ExpiringRecord> expiring_records_;  // Those that expire later.
 };

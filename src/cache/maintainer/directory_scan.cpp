@@ -8,9 +8,9 @@ namespace memtide {
 namespace {
 
 constexpr size_t kPrefetchDistance = 16;
-// A directory is scanned again once this share of its records has expired, which bounds the scans in its
-// life.
-constexpr size_t kRecordsPerExpiredRecord = 64;
+// A directory is scanned again once this share of its records or of its segment's bytes has expired, which
+// bounds the scans in its life.
+constexpr size_t kExpiredShareDivisor = 64;
 
 // Calls `visit` under the key's lock for each of `records` that still has an entry.
 void visit_entries(Index& index, const Segment& segment, std::span<const DirectoryRecord> records,
@@ -76,9 +76,15 @@ bool remove_expired_entries(ItemStore& store, ThreadState& state, Segment& segme
                     store.remove_entry(slot, record.digest.hash, Cause::kExpired, state);
                 });
   if (!unexpired.empty()) {
-    const auto next = unexpired.begin() + static_cast<ptrdiff_t>(std::min(
-                                              record_count / kRecordsPerExpiredRecord, unexpired.size() - 1));
-    std::ranges::nth_element(unexpired, next, {}, &DirectoryRecord::expiry);
+    const auto last = unexpired.begin() + static_cast<ptrdiff_t>(std::min(record_count / kExpiredShareDivisor,
+                                                                          unexpired.size() - 1));
+    std::ranges::nth_element(unexpired, last, {}, &DirectoryRecord::expiry);
+    std::ranges::sort(unexpired.begin(), last, {}, &DirectoryRecord::expiry);
+    size_t expired_bytes = 0;
+    const auto next = std::ranges::find_if(unexpired.begin(), last, [&](const DirectoryRecord& record) {
+      return (expired_bytes += record.stored_bytes) >=
+             store.get_geometry().segment_bytes / kExpiredShareDivisor;
+    });
     segment.schedule_expiry_scan(next->expiry);
   }
   return true;
