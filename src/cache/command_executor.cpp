@@ -47,7 +47,8 @@ inline bool CommandExecutor::try_apply_without_write(const Operation& operation,
 
 void CommandExecutor::execute_command(const Operation& operation, OperationResult& result) {
   result.status = Status::kNeedsRemoteRead;
-  if (!is_mutation(operation)) {  // Most gets with options change nothing, and so need no lock.
+  // Most gets with options change nothing, and so need no lock. An absence that `me` reports is final.
+  if (!is_mutation(operation) && get_record_use(operation) != RecordUse::kFieldsIfReadable) {
     Lookup lookup = finder_.find_item_unlocked(operation, result.item);
     if (lookup.state == Lookup::State::kNeedsRead) return;
     Decision decision{result};
@@ -105,8 +106,8 @@ void CommandExecutor::finish_command(const Operation& operation, const Lookup& l
                                                                      context_.now, context_.unix_now);
   }
   recorder_.record_command(operation, lookup, decision, written_entry);
-  if (lookup.is_remote && lookup.is_found() && counts_as_read(operation) && needs_current_value(operation) &&
-      decision.action != Decision::Action::kWrite) {
+  if (lookup.is_remote && lookup.is_found() && counts_as_read(operation) &&
+      get_record_use(operation) <= RecordUse::kFields && decision.action != Decision::Action::kWrite) {
     promote_item(operation, lookup, result.item);
   }
   if (result.has_won_recache) result.item.has_recache_winner = false;

@@ -16,7 +16,9 @@ constexpr std::string_view kBadToken = "CLIENT_ERROR bad token in command line f
 constexpr std::string_view kOpaqueTooLong = "CLIENT_ERROR opaque token too long";
 constexpr std::string_view kBadKeyEncoding = "CLIENT_ERROR error decoding key";
 constexpr OperationOptions kPlainGetOptions{.competes_for_recache = true};
-constexpr OperationOptions kDebugOptions{.reports_idle_time = true, .skips_access_update = true};
+constexpr OperationOptions kFieldsGetOptions{.competes_for_recache = true, .record_use = RecordUse::kFields};
+constexpr OperationOptions kDebugOptions{
+    .reports_idle_time = true, .record_use = RecordUse::kFieldsIfReadable, .skips_access_update = true};
 
 // Fills in a request and its operation from the key and the flags of a meta command. As in memcached,
 // every command accepts every flag and ignores those that do not apply to it.
@@ -146,10 +148,11 @@ class MetaParser : public RequestBatch::Slot {
         return error;
       }
     }
-    if (request.type == RequestType::kMetaGet && seen_flags['T'] &&
-        std::ranges::none_of(std::string_view("vcfslNR"),
-                             [&](uint8_t letter) { return seen_flags[letter]; })) {
-      options->record_use = RecordUse::kMarks;
+    if (request.type == RequestType::kMetaGet && options != nullptr && !request.returns_value) {
+      const bool is_touch =
+          seen_flags['T'] && std::ranges::none_of(std::string_view("cfslNR"),
+                                                  [&](uint8_t letter) { return seen_flags[letter]; });
+      options->record_use = is_touch ? RecordUse::kMarks : RecordUse::kFields;
     }
     return {};
   }
@@ -197,7 +200,7 @@ bool decode_get(DecodeContext& context, const CommandLine& line, std::string_vie
   }
   parser.operation.opcode = Opcode::kGet;
   if (parser.options == nullptr) {
-    parser.operation.options = &kPlainGetOptions;
+    parser.operation.options = parser.request.returns_value ? &kPlainGetOptions : &kFieldsGetOptions;
   } else {
     parser.options->competes_for_recache = true;
     parser.operation.opcode = parser.options->new_expiry ? Opcode::kTouch : Opcode::kGet;

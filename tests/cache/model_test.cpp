@@ -23,8 +23,7 @@ constexpr uint32_t kLocalPages = 24;
 // Checks each reply, in the order of execution, against the latest acknowledged value.
 class Model {
  public:
-  // `has_failed_store` means that Counter::kOutOfMemoryStores has risen during the operation.
-  void check_result(const Operation& operation, const Reply& reply, UnixSeconds now, bool has_failed_store) {
+  void check_result(const Operation& operation, const Reply& reply, UnixSeconds now) {
     const std::string key(operation.key);
     SCOPED_TRACE(fmt::format("opcode {} on {}", static_cast<int>(operation.opcode), key));
     const auto found = items_.find(key);
@@ -40,10 +39,7 @@ class Model {
         (operation.opcode == Opcode::kAdd ? reply.status == Status::kNotStored
                                           : reply.status == Status::kOk && needs_current_item(operation) &&
                                                 operation.opcode != Opcode::kDelete);
-    // An add is also refused if other connections keep evicting the first chunks of its value.
-    const bool may_be_refused =
-        has_failed_store && operation.opcode == Opcode::kAdd && operation.value.size() > 4 * kKiB;
-    if (was_seen && !may_be_refused) {
+    if (was_seen) {
       ASSERT_TRUE(is_present);
     }
     const bool is_retrieval = operation.opcode == Opcode::kTouch && !operation.options->is_touch_only;
@@ -109,12 +105,9 @@ class RandomClient {
   void run_step(std::string_view key_prefix, uint32_t key_count) {
     if (checked_count_ == operations_.size()) make_batch(key_prefix, key_count);
     const UnixSeconds now = harness_.get_unix_time();
-    const uint64_t failure_count = harness_.get_counter(Counter::kOutOfMemoryStores);
     client_.resume_batch();
-    for (; checked_count_ < client_.get_replies().size(); ++checked_count_) {
-      model_.check_result(operations_[checked_count_], client_.get_replies()[checked_count_], now,
-                          harness_.get_counter(Counter::kOutOfMemoryStores) > failure_count);
-    }
+    for (; checked_count_ < client_.get_replies().size(); ++checked_count_)
+      model_.check_result(operations_[checked_count_], client_.get_replies()[checked_count_], now);
   }
 
  private:

@@ -46,9 +46,10 @@ enum class Opcode : uint8_t {
   kDelete,
 };
 
-// What a kTouch needs of a remote item besides its expiry, which is at home.
+// What a kGet or a kTouch needs of a remote item besides its expiry, which is at home.
 enum class RecordUse : uint8_t {
   kValue,
+  kFields,            // All but the value's bytes. A chain has them at home.
   kFieldsIfReadable,  // The flags and the CAS token, which are 0 otherwise.
   kMarks,             // `is_stale` and `has_recache_winner`, which most segments have no record with.
   kNone,

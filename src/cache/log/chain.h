@@ -87,8 +87,8 @@ struct Chain {
   uint32_t update_bytes = 0;  // The final size for an append, a prepend or a replace, and otherwise 0.
   UnixSeconds expiry = 0;
   UnixSeconds read_time = 0;  // Of the latest read of any part of the value, or write of an upload.
-  UnixSeconds append_time = 0;
-  CompressionSummary compression;  // Set when the chain enters the index.
+  std::atomic<UnixSeconds> append_time{0};  // Also read without the lock.
+  CompressionSummary compression;           // Set when the chain enters the index.
   EvictionEpoch write_epoch = 0;
   bool is_stale = false;
   bool has_recache_winner = false;

@@ -169,9 +169,9 @@ struct alignas(kCacheLineBytes) Segment {
   std::atomic<DictionaryMask> dictionary_mask{0};  // Of the values that have been stored in it.
   std::atomic<UnixSeconds> expiry_scan_time{kNeverExpires};
   std::atomic<bool> has_chunk{false};
-  std::atomic<bool> has_marked_record{false};      // By Record::has_mark, or by a stale mark.
-  std::atomic<bool> has_unreadable_record{false};  // A read has found one damaged or fenced.
-  std::atomic<uint64_t> seal_grace_period{0};      // 0 while the segment is open.
+  std::atomic<bool> has_marked_record{false};              // By Record::has_mark, or by a stale mark.
+  mutable std::atomic<bool> has_unreadable_record{false};  // A read has found one damaged or fenced.
+  std::atomic<uint64_t> seal_grace_period{0};              // 0 while the segment is open.
 
   // Apart from write_offset: any worker adds to it, also while another appends.
   alignas(kCacheLineBytes) std::atomic<uint32_t> dead_bytes{0};

@@ -1,6 +1,7 @@
 // Requests for an item whose lender does not answer.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/frontend/session_client.h"
 #include "tools/history/binary_packet.h"
@@ -228,6 +229,69 @@ TEST_F(LenderOutageTest, AddStoresAfterTheMissOfADamagedItem) {
   end_outage();
   harness_.get_network().set_faults({.corruption_rate = 1});
   EXPECT_EQ(client_.send_request("get k\r\nadd k 0 0 1\r\nx\r\n"), "END\r\nSTORED\r\n");
+}
+
+TEST_F(LenderOutageTest, AddStoresAfterTheMissOfADamagedLargeValue) {
+  end_outage();
+  harness_.get_network().set_faults({.corruption_rate = 1});
+  EXPECT_EQ(client_.send_request("get large\r\nadd large 0 0 1\r\nx\r\nmg large v\r\n"),
+            "END\r\nSTORED\r\nVA 1\r\nx\r\n");
+}
+
+TEST_F(LenderOutageTest, AddKeepsALargeValueThatWasDamagedOnlyOnItsWayHome) {
+  end_outage();
+  harness_.get_network().set_faults({.corruption_rate = 1});
+  ASSERT_EQ(client_.send_request("get large\r\n"), "END\r\n");
+  harness_.get_network().set_faults({});
+  const std::string add = "add large 0 0 1\r\nx\r\n";
+  start_outage();
+  EXPECT_EQ(client_.send_request(add), "NOT_STORED\r\n");
+  end_outage();
+  EXPECT_TRUE(client_.send_request(add + "mg large v\r\n") ==
+              "NOT_STORED\r\nVA 30000\r\n" + large_value_ + "\r\n");
+}
+
+TEST_F(LenderOutageTest, MetaGetWithoutValueNeedsNoByteOfALargeValue) {
+  EXPECT_EQ(client_.send_request("mg large\r\nmg large s t\r\nmg large s N30\r\nmg large R20 T15\r\n"),
+            "HD\r\nHD s30000 t10\r\nHD s30000\r\nHD W\r\n");
+  end_outage();
+  EXPECT_TRUE(client_.send_request("mg large v\r\n") == "VA 30000 Z\r\n" + large_value_ + "\r\n");
+}
+
+TEST_F(LenderOutageTest, LongAppendNeedsNoByteOfALargeValue) {
+  const size_t max_record_bytes = harness_.get_cache().get_max_record_bytes();
+  std::string expected = large_value_;
+  for (const size_t byte_count : {max_record_bytes + 1, 2 * max_record_bytes, 3 * max_record_bytes}) {
+    std::string suffix;
+    while (suffix.size() < byte_count) suffix += std::to_string(suffix.size());
+    ASSERT_EQ(client_.send_request(fmt::format("append large 0 0 {}\r\n{}\r\n", suffix.size(), suffix)),
+              "STORED\r\n");
+    expected += suffix;
+  }
+  end_outage();
+  EXPECT_TRUE(client_.send_request("mg large v\r\n") ==
+              fmt::format("VA {}\r\n{}\r\n", expected.size(), expected));
+}
+
+// Expected to fail (L118): an operand that exceeds a segment is appended by copying the value.
+TEST_F(LenderOutageTest, AppendBeyondASegmentNeedsNoByteOfALargeValue) {
+  const std::string reply = client_.send_request("append large 0 0 30000\r\n" + large_value_ + "\r\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "STORED\r\n"), "NOT_STORED");
+}
+
+TEST_F(LenderOutageTest, DebugCommandReportsAnUnavailableItem) {
+  EXPECT_THAT(client_.send_request("me short\r\n"), testing::StartsWith("ME short exp=10 "));
+  EXPECT_THAT(client_.send_request("me large\r\n"), testing::EndsWith(" size=30005\r\n"));
+  end_outage();
+  EXPECT_THAT(client_.send_request("me k\r\n"), testing::HasSubstr(" cas=5 "));
+}
+
+TEST_F(LenderOutageTest, AbsenceThatTheDebugCommandReportsIsFinal) {
+  end_outage();
+  harness_.get_network().set_faults({.corruption_rate = 1});
+  ASSERT_EQ(client_.send_request("me k\r\n"), "EN\r\n");
+  harness_.get_network().set_faults({});
+  EXPECT_EQ(client_.send_request("get k\r\n"), "END\r\n");
 }
 
 TEST_F(LenderOutageTest, ItemsOfACrashedLenderAreAbsent) {

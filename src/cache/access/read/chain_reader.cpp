@@ -1,10 +1,22 @@
 #include "cache/access/read/chain_reader.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "cache/command/unavailable_item.h"
 
 namespace memtide {
+
+bool extends_chain(const Operation& operation, const Chain& chain, const ItemStore& store) {
+  const ValueView operand = operation.get_value();
+  if (operation.opcode != Opcode::kAppend || chain.compression.is_compressed() || operand.size() == 0 ||
+      kChunkHeaderBytes + operand.size() > store.get_geometry().segment_bytes) {
+    return false;
+  }
+  const auto is_local = [&](const Chunk& chunk) { return !store.find_local_value(chunk).empty(); };
+  return operand.chain == nullptr ||
+         (!operand.chain->is_evicted && std::ranges::all_of(operand.chain->chunks, is_local));
+}
 
 void ChainReader::examine_chain(const Operation& operation, Lookup& lookup, Item& item) {
   Chain& chain = store_.get_chain(lookup.entry);
@@ -12,8 +24,7 @@ void ChainReader::examine_chain(const Operation& operation, Lookup& lookup, Item
   decode_chain(chain, item);
   lookup.state = Lookup::State::kFound;
   if (item.is_expired(context_.unix_now)) return;
-  const bool needs_value =
-      needs_current_value(operation) && !extends_chain(operation, chain, store_.get_geometry());
+  const bool needs_value = needs_current_value(operation) && !extends_chain(operation, chain, store_);
   const bool is_streamed = streams_chain(operation, chain);
   const Chunk* next_chunk =
       is_streamed ? chain.find_chunk(context_.write_state.count_copied_source_bytes(chain)) : nullptr;
@@ -26,11 +37,16 @@ void ChainReader::examine_chain(const Operation& operation, Lookup& lookup, Item
       lookup.loss_cause = segment == nullptr ? store_.find_loss_cause(chain) : Cause::kLenderLost;
       return;
     }
-    if (!needs_value || !lookup.is_found() || (is_streamed && &chunk != next_chunk)) continue;
+    // As with a record, the add that refills a damaged value has to find the damage.
+    const bool needs_chunk = operation.opcode == Opcode::kAdd
+                                 ? segment->has_unreadable_record.load()
+                                 : needs_value && (!is_streamed || &chunk == next_chunk);
+    if (!needs_chunk || !lookup.is_found()) continue;
     lookup.is_remote = true;
     if (const RemoteItems::Outcome outcome = context_.remote_items.find_chunk(chain, chunk);
         outcome != RemoteItems::Outcome::kVerified) {
       remote_reader_.examine_unread_part(*segment, outcome, waits_for_unavailable_item(operation), lookup);
+      if (!needs_value && lookup.state == Lookup::State::kUnavailable) lookup.state = Lookup::State::kFound;
     }
   }
   if (needs_value) chain.read_time = context_.unix_now;

@@ -22,13 +22,8 @@ inline bool streams_chain(const Operation& operation, const Chain& chain) {
   return is_concatenation(operation) && !chain.compression.is_compressed();
 }
 
-// True if the operation adds a chunk to the chain, and so needs none of its bytes.
-inline bool extends_chain(const Operation& operation, const Chain& chain, const Geometry& geometry) {
-  const ValueView operand = operation.get_value();
-  return operation.opcode == Opcode::kAppend && !chain.compression.is_compressed() &&
-         operand.chain == nullptr && !operand.bytes.empty() &&
-         operand.bytes.size() <= geometry.max_record_bytes;
-}
+// True if the operation adds a chunk to the chain, and so needs none of its bytes. Requires the shard's lock.
+bool extends_chain(const Operation& operation, const Chain& chain, const ItemStore& store);
 
 class ChainReader {
  public:

@@ -55,18 +55,18 @@ void RemoteReader::start_remote_reads(std::span<const Operation> operations, siz
         if (reads_record(operation, segment) && can_read(&segment, is_required))
           context_.remote_items.add_record_read(store_.get_log(), segment,
                                                 store_.get_geometry().get_offset(entry));
-      } else if (needs_current_value(operation)) {
+      } else if (needs_current_value(operation) || operation.opcode == Opcode::kAdd) {
         const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
         Chain& chain = store_.get_chain(entry);
         if (store_.get_index().find_slot(operation.hash, entry) == nullptr || chain.key != operation.key)
           continue;
-        if (extends_chain(operation, chain, store_.get_geometry())) continue;
+        if (extends_chain(operation, chain, store_)) continue;
         const bool is_streamed = streams_chain(operation, chain);
         add_chunk_reads(chain,
                         is_streamed && is_first ? context_.write_state.count_copied_source_bytes(chain) : 0,
                         context_.remote_items.get_round_bytes() +
                             (is_streamed ? kMaxCopyRoundBytes : kMaxChainRoundBytes),
-                        is_required);
+                        is_required, /*skips_intact_segments=*/operation.opcode == Opcode::kAdd);
       }
     }
   }
@@ -105,11 +105,13 @@ bool RemoteReader::can_read(const Segment* segment, bool is_required) const {
 }
 
 // Requires the shard's lock.
-void RemoteReader::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required) {
+void RemoteReader::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required,
+                                   bool skips_intact_segments) {
   const bool has_kept_chunks = context_.remote_items.has_kept_chunks();
   for (const Chunk& chunk : std::span(chain.find_chunk(offset), chain.chunks.end())) {
     const Segment* segment = store_.get_log().find_remote_segment(chunk.get_segment());
-    if (!can_read(segment, is_required)) continue;
+    if (!can_read(segment, is_required) || (skips_intact_segments && !segment->has_unreadable_record))
+      continue;
     if (has_kept_chunks && !context_.remote_items.find_value(chain, chunk.value_offset).empty()) continue;
     context_.remote_items.add_chunk_read(store_.get_log(), *segment, chain, chunk);
     if (context_.remote_items.get_round_bytes() >= max_bytes) break;
@@ -117,7 +119,7 @@ void RemoteReader::add_chunk_reads(Chain& chain, uint32_t offset, size_t max_byt
 }
 
 void RemoteReader::examine_remote_record(const Operation& operation, Lookup& lookup, Item& item) {
-  Segment& segment = store_.get_log().get_segment(lookup.entry.segment);
+  const Segment& segment = store_.get_log().get_segment(lookup.entry.segment);
   const Log& log = store_.get_log();
   if (segment.state != SegmentState::kRemote || !log.is_live(segment)) {
     lookup.loss_cause = store_.find_loss_cause(lookup.entry);
@@ -140,7 +142,6 @@ void RemoteReader::examine_remote_record(const Operation& operation, Lookup& loo
       return;
     }
     examine_unread_part(segment, outcome, waits_for_unavailable_item(operation), lookup);
-    if (lookup.state == Lookup::State::kUnreadable) segment.has_unreadable_record = true;
     const bool needs_record =
         operation.opcode != Opcode::kAdd && get_record_use(operation) != RecordUse::kFieldsIfReadable;
     if (lookup.state != Lookup::State::kUnavailable || needs_record) return;
@@ -165,6 +166,7 @@ void RemoteReader::examine_unread_part(const Segment& segment, Outcome outcome, 
   if (outcome == Outcome::kDamaged || outcome == Outcome::kFenced ||
       !lookup.lender->holds_pages(context_.now)) {
     lookup.state = Lookup::State::kUnreadable;
+    segment.has_unreadable_record = true;
     lookup.loss_cause = outcome == Outcome::kFenced ? Cause::kRecalled : Cause::kLenderLost;
     if (outcome == Outcome::kDamaged) lookup.loss_cause = Cause::kCorrupted;
   } else if ((outcome == Outcome::kNotRequested || is_required) && can_read(&segment, is_required) &&

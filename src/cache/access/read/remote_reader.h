@@ -31,7 +31,8 @@ class RemoteReader {
  private:
   // True if `segment` is remote, and its lender can be asked for a read.
   bool can_read(const Segment* segment, bool is_required) const;
-  void add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required);
+  void add_chunk_reads(Chain& chain, uint32_t offset, size_t max_bytes, bool is_required,
+                       bool skips_intact_segments = false);
   void add_partial_value_reads(const Operation& operation);
 
   const AccessContext& context_;

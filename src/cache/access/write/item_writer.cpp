@@ -33,8 +33,7 @@ WriteStatus ItemWriter::write_item(Write& write) {
   }
   const Item& item = write.decision.result.item;
   const ValueView& suffix = write.decision.value_suffix;
-  if (item.chain != nullptr && suffix.size() > 0 &&
-      extends_chain(operation, *item.chain, store_.get_geometry()))
+  if (item.chain != nullptr && suffix.size() > 0 && extends_chain(operation, *item.chain, store_))
     return extend_chain(write, *slot, entry);
   const size_t record_bytes = Record::get_encoded_size(item, item.get_value_bytes() + suffix.size());
   if (record_bytes > store_.get_geometry().max_record_bytes || item.chain != nullptr ||
@@ -157,9 +156,15 @@ WriteStatus ItemWriter::write_chain(Write& write, IndexSlot& slot, IndexEntry en
 WriteStatus ItemWriter::extend_chain(Write& write, IndexSlot& slot, IndexEntry entry) {
   Item& item = write.decision.result.item;
   Chain& chain = *item.chain;
-  const std::string_view suffix = write.decision.value_suffix.bytes;
+  const ValueView& suffix = write.decision.value_suffix;
   const uint64_t hash = write.operation.hash;
-  absl::InlinedVector<std::string_view, 16> pieces{suffix};  // The last one first.
+  absl::InlinedVector<std::string_view, 16> pieces{suffix.bytes};  // The last one first.
+  if (suffix.chain != nullptr) {
+    for (const Chunk& chunk : std::ranges::reverse_view(suffix.chain->chunks)) {
+      // Its segment can have been uploaded since extends_chain.
+      if (pieces.emplace_back(store_.find_local_value(chunk)).empty()) return WriteStatus::kRepeat;
+    }
+  }
   uint32_t byte_count = suffix.size();
   for (const Chunk& chunk : std::ranges::reverse_view(chain.chunks)) {
     const std::string_view piece = store_.find_local_value(chunk);
@@ -213,7 +218,7 @@ WriteStatus ItemWriter::examine_copy(Write& write) {
   return state == Lookup::State::kNeedsRead ? WriteStatus::kNeedsRead : finish_lost_partial_value(write);
 }
 
-// The reply is an ordinary refusal, since an error would make clients fail over.
+// The reply is an ordinary one, since an error would make clients fail over.
 WriteStatus ItemWriter::finish_lost_partial_value(Write& write) {
   const Operation& operation = write.operation;
   Decision& decision = write.decision;
@@ -228,13 +233,20 @@ WriteStatus ItemWriter::finish_lost_partial_value(Write& write) {
     decision.action = Decision::Action::kKeep;
     return WriteStatus::kDone;
   }
-  const bool keeps_item = operation.opcode == Opcode::kAdd || compares_cas_token(operation);
+  const bool keeps_item = compares_cas_token(operation) && write.lookup.is_found();
   // The outdated value must not survive.
   if (!keeps_item) remove_entry(operation, write.lookup, Cause::kEvicted);
   thread_.add_count(Counter::kOutOfMemoryStores);
   decision.action = Decision::Action::kKeep;
+  if (operation.opcode == Opcode::kAdd) {
+    // A refusal would report that the key exists. So the item is stored, and evicted at once.
+    assign_cas_token(write);
+    thread_.add_count(Counter::kStoredItems);
+    thread_.add_count(get_removal_counter(Cause::kEvicted));
+    return WriteStatus::kDone;
+  }
   decision.counter = Counter::kStoreFailures;
-  decision.result = {.status = compares_cas_token(operation) ? Status::kCasMismatch : Status::kNotStored};
+  decision.result = {.status = keeps_item ? Status::kCasMismatch : Status::kNotStored};
   return WriteStatus::kDone;
 }
 
