@@ -51,7 +51,9 @@ class AccessRecorder {
   size_t value_bytes = 0;
   if (item != nullptr) {
     value_bytes = item->get_value_bytes();
-    if (!item->is_compressed) value_bytes = store_.get_compressor().estimate_stored_bytes(value_bytes);
+    if (!item->is_compressed &&
+        (item->chain == nullptr || !item->chain->has_recent_append(context_.unix_now)))
+      value_bytes = store_.get_compressor().estimate_stored_bytes(value_bytes);
     value_bytes += unread_bytes;
   }
   const bool is_curve_sample =

@@ -41,7 +41,9 @@ class ValueCompressor {
   // Likewise, through the process's DecodedValueCache.
   bool decompress_hit(const ValueFrame& frame, char* destination) const;
 
-  void add_write_totals(const WriteTotalsBySize& totals);
+  void add_write_totals(const WriteTotalsBySize& totals, bool updates_estimates = true);
+  // The estimates return to the plain sizes, until further totals are added.
+  void reset_estimates();
   // Cumulative, over the values whose size suits a dictionary.
   WriteTotals get_write_totals() const;
   // What a plain value will take once it is compressed, by the recent values of its size.

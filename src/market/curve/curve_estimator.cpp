@@ -46,6 +46,17 @@ bool is_repeated_hit(const KeyEvent& event, uint64_t generation_salt) {
   return std::exchange(recent_hits[(event.hash >> 32) % recent_hits.size()], fingerprint) == fingerprint;
 }
 
+// An event's size is an estimate: it anticipates compression, and lacks the metadata of a remote item. The
+// items within these distances must not pass for cold ones, so the distances follow what the items really
+// take.
+void correct_item_sizes(double estimated_bytes, const ResidentItems& resident, MissCurve& curve) {
+  if (estimated_bytes == 0) return;
+  const double factor = std::max(1.0, static_cast<double>(resident.byte_count) / estimated_bytes);
+  curve.active_bytes *= factor;
+  curve.unread_write_bytes *= factor;
+  curve.uniform_unread_write_bytes *= factor;
+}
+
 }  // namespace
 
 struct CurveEstimator::State {
@@ -137,7 +148,8 @@ void CurveEstimator::set_tenant_bytes(uint64_t tenant_bytes) {
 }
 
 std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, uint64_t get_count,
-                                                                Duration idle_age) {
+                                                                Duration idle_age,
+                                                                const ResidentItems& resident) {
   State& state = *state_;
   const std::scoped_lock lock(state.queue_mutex);
   apply_buffered_events();
@@ -155,11 +167,15 @@ std::shared_ptr<const MissCurve> CurveEstimator::estimate_curve(TimePoint now, u
     state.queue.set_pause_generation(state.history.get_pause_generation());
     auto curve = std::make_shared<MissCurve>(state.history.build_curve(idle_age));
     state.queue.measure_idle_times(now, idle_age, *curve);
+    if (curve->active_bytes == 0) state.history.record_idle_period(state.queue);
     curve->uniform_unread_write_bytes = curve->unread_write_bytes;
     if (const auto distance =
             state.unread_writes.measure_distance(now, state.applied_unix_now, idle_age, state.queue))
       curve->unread_write_bytes = std::max({curve->unread_write_bytes, *distance, 1.0});  // 0 means none.
-    state.large_items.correct_curve(now, idle_age, state.queue.get_threshold(), *curve);
+    const double missing_bytes =
+        state.large_items.correct_curve(now, idle_age, state.queue.get_threshold(), *curve);
+    correct_item_sizes(state.queue.estimate_newest_bytes(resident.item_count) + missing_bytes, resident,
+                       *curve);
     state.curve = std::move(curve);
     state.interval_event_count = 0;
   }

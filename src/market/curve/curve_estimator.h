@@ -20,6 +20,12 @@ namespace memtide {
 class StateReader;
 class StateWriter;
 
+// What the cache holds, in both tiers.
+struct ResidentItems {
+  uint64_t item_count = 0;
+  uint64_t byte_count = 0;  // With their metadata.
+};
+
 class CurveEstimator {
  public:
   // Memory grows with the keys seen, up to 0.5% of `tenant_bytes` but between 0.7 MB and 5.6 MB.
@@ -49,7 +55,8 @@ class CurveEstimator {
   // Returns the current curve, never null. `get_count` is the tenant's cumulative count of gets, sampled or
   // not. Cheap enough for every tick: it returns the same object until enough has changed.
   std::shared_ptr<const MissCurve> estimate_curve(TimePoint now, uint64_t get_count,
-                                                  Duration idle_age = kDefaultIdleAge);
+                                                  Duration idle_age = kDefaultIdleAge,
+                                                  const ResidentItems& resident = {});
 
   size_t get_memory_bytes() const;
 

@@ -23,8 +23,8 @@ void LargeItemSample::apply_event(const KeyEvent& event, uint32_t uniform_thresh
   }
 }
 
-void LargeItemSample::correct_curve(TimePoint now, Duration idle_age, uint32_t uniform_threshold,
-                                    MissCurve& curve) {
+double LargeItemSample::correct_curve(TimePoint now, Duration idle_age, uint32_t uniform_threshold,
+                                      MissCurve& curve) {
   absl::erase_if(entries_,
                  [&](const auto& element) { return element.second.last_use_time <= now - idle_age; });
   double missing_bytes = 0;
@@ -37,7 +37,7 @@ void LargeItemSample::correct_curve(TimePoint now, Duration idle_age, uint32_t u
         get_sample_bits(hash) < uniform_threshold ? static_cast<double>(kSampleSpace) / uniform_threshold : 0;
     missing_bytes += entry.item_bytes * (weight - uniform_weight);
   }
-  if (missing_bytes <= 0) return;
+  if (missing_bytes <= 0) return 0;
   curve.active_bytes += missing_bytes;
   if (curve.unread_write_bytes > 0) curve.unread_write_bytes += missing_bytes;
   if (curve.uniform_unread_write_bytes > 0) curve.uniform_unread_write_bytes += missing_bytes;
@@ -52,6 +52,7 @@ void LargeItemSample::correct_curve(TimePoint now, Duration idle_age, uint32_t u
     curve.idle_seconds[bucket] =
         std::min(idle_seconds[bucket], is_large ? large_seconds : std::max(shifted_seconds, large_seconds));
   }
+  return missing_bytes;
 }
 
 size_t LargeItemSample::get_memory_bytes() const {

@@ -23,7 +23,8 @@ class LargeItemSample {
   void clear() { entries_ = {}; }
   // Raises the curve's distances of recently used items by the bytes that the uniform sample lacks. Dates the
   // accesses since the previous call at `now`.
-  void correct_curve(TimePoint now, Duration idle_age, uint32_t uniform_threshold, MissCurve& curve);
+  // Returns the bytes that the uniform sample lacks.
+  double correct_curve(TimePoint now, Duration idle_age, uint32_t uniform_threshold, MissCurve& curve);
   size_t get_memory_bytes() const;
 
   void visit_state(auto& visit) { visit(threshold_per_byte_, entries_); }

@@ -74,7 +74,7 @@ struct MissCurve {
           cold_miss_rate, invalidated_miss_rate, new_key_rate, max_reuse_bytes, reuse_rates, surge_seconds,
           demand_seconds, surge_stored_bytes, frontier_bytes, observed_bytes, retained_share, history,
           history_seconds, write_ages, new_key_ages, idle_seconds, active_bytes, unread_write_bytes,
-          uniform_unread_write_bytes);
+          uniform_unread_write_bytes, credit_frontier_bytes);
   }
 
   uint64_t tenant_bytes = 0;
@@ -95,6 +95,8 @@ struct MissCurve {
   double demand_seconds = 0;      // Since the surge started or the request rate changed.
   double surge_stored_bytes = 0;  // Written since it started.
   double frontier_bytes = 0;  // The distinct bytes that it has used. It has no reuses at larger distances.
+  // The same, but it starts over once most of those bytes are deleted or expired, or all are cold.
+  double credit_frontier_bytes = 0;
   double observed_bytes = 0;  // The frontier at the start of the window.
   // How fast the frontier advances, as a share of the new keys' bytes. Near 0 if as many bytes expire.
   double retained_share = 1;

@@ -57,6 +57,7 @@ void ReuseHistory::add_interval(const ReuseCounts& counts, double get_count, dou
 
   detect_shape_change(queue);
   detect_rate_change(queue);
+  update_credit_frontier(queue);
   compact_intervals(kHistoryIdleAges * to_seconds(idle_age));
 }
 
@@ -146,6 +147,14 @@ void ReuseHistory::start_surge(const ShadowQueue& queue) {
   }
 }
 
+// A mark that followed each fall would end and restore the credit of a tenant near its limit again and again.
+void ReuseHistory::update_credit_frontier(const ShadowQueue& queue) {
+  const double live_bytes =
+      std::min(queue.get_bytes_since(surge_generation_), queue.get_bytes_since(credit_generation_));
+  if (kChangeFactor * live_bytes < credit_frontier_bytes_) credit_frontier_bytes_ = 0;
+  credit_frontier_bytes_ = std::min(std::max(credit_frontier_bytes_, live_bytes), frontier_bytes_);
+}
+
 void ReuseHistory::record_flush(const ShadowQueue& queue) {
   surge_generation_ = queue.get_head_generation();
   frontier_bytes_ = surge_seconds_ = surge_stored_bytes_ = 0;
@@ -186,7 +195,8 @@ MissCurve ReuseHistory::build_curve(Duration idle_age) const {
                                         ? std::min(recent.seconds, surge_seconds_)
                                         : surge_seconds_,
                   .surge_stored_bytes = surge_stored_bytes_,
-                  .frontier_bytes = frontier_bytes_};
+                  .frontier_bytes = frontier_bytes_,
+                  .credit_frontier_bytes = credit_frontier_bytes_};
   for (const Interval& interval : std::views::reverse(intervals_)) {
     const double first_age = curve.history_seconds / to_seconds(idle_age);
     curve.history += interval.counts;

@@ -26,6 +26,8 @@ class ReuseHistory {
                     const ShadowQueue& queue);
   // After a flush, which has emptied `queue`, later requests are a new surge.
   void record_flush(const ShadowQueue& queue);
+  // No key has been used for idle_age.
+  void record_idle_period(const ShadowQueue& queue) { credit_generation_ = queue.get_head_generation(); }
   // Requires an interval. The curve lacks the idle times of the items.
   MissCurve build_curve(Duration idle_age) const;
   // The queue's head generation when the request rate last fell.
@@ -34,7 +36,7 @@ class ReuseHistory {
   void visit_state(auto& visit) {
     visit(tenant_bytes_, intervals_, shape_change_index_, rate_change_index_, sampling_rate_,
           next_generation_, pause_, pause_generation_, surge_generation_, surge_seconds_, surge_stored_bytes_,
-          frontier_bytes_);
+          frontier_bytes_, credit_generation_, credit_frontier_bytes_);
   }
 
  private:
@@ -77,6 +79,7 @@ class ReuseHistory {
   void detect_shape_change(const ShadowQueue& queue);
   void detect_rate_change(const ShadowQueue& queue);
   void start_surge(const ShadowQueue& queue);
+  void update_credit_frontier(const ShadowQueue& queue);
   void compact_intervals(double max_seconds);
 
   uint64_t tenant_bytes_;
@@ -92,6 +95,8 @@ class ReuseHistory {
   double surge_seconds_ = 0;
   double surge_stored_bytes_ = 0;
   double frontier_bytes_ = 0;
+  uint32_t credit_generation_ = 0;  // The queue's head generation at the end of the last idle period.
+  double credit_frontier_bytes_ = 0;
 };
 
 }  // namespace memtide

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
+#include <ranges>
 
 #include "serialization/state_error.h"
 
@@ -83,7 +84,8 @@ void ShadowQueue::apply_event(const KeyEvent& event, UnixSeconds now, ReuseCount
     }
     if (is_resident) move_to_head(event.item_bytes, event.expiry, is_write, entries_[key]);
   }
-  if (--events_until_sweep_ == 0 || entries_.size() >= key_limit_) sweep_entries(now);
+  if (--events_until_sweep_ == 0 || entries_.size() >= key_limit_ || has_expired(median_expiry_, now))
+    sweep_entries(now);
 }
 
 void ShadowQueue::clear() {
@@ -91,6 +93,7 @@ void ShadowQueue::clear() {
   generations_ = {{get_head_generation() + 1, 0}};
   untracked_write_time_ = TimePoint::min();
   events_until_sweep_ = kMinEventsPerSweep;
+  median_expiry_ = 0;
   set_sampling_rate(1);
 }
 
@@ -138,6 +141,19 @@ double ShadowQueue::get_bytes_since(uint32_t number) const {
   }
   return (static_cast<double>(newer_bytes) + included_share * static_cast<double>(generation.sampled_bytes)) *
          sample_weight_;
+}
+
+double ShadowQueue::estimate_newest_bytes(uint64_t key_count) const {
+  const double sampled_count = static_cast<double>(key_count) / sample_weight_;
+  double found_count = 0;
+  double found_bytes = 0;
+  for (const Generation& generation : std::views::reverse(generations_)) {
+    if (found_count >= sampled_count) break;
+    const double share = std::min(1.0, (sampled_count - found_count) / std::max(1U, generation.key_count));
+    found_count += share * generation.key_count;
+    found_bytes += share * static_cast<double>(generation.sampled_bytes);
+  }
+  return found_count > 0 ? found_bytes / found_count * static_cast<double>(key_count) : 0;
 }
 
 size_t ShadowQueue::get_memory_bytes() const {
@@ -207,6 +223,7 @@ void ShadowQueue::move_to_head(uint32_t item_bytes, UnixSeconds expiry, bool is_
   entry = Entry{head.first_number, item_bytes & kMaxItemBytes, is_write, expiry};
   head.sampled_bytes += entry.item_bytes;
   head.unread_write_count += is_write ? 1 : 0;
+  head.key_count += entry.item_bytes > 0 ? 1 : 0;
   head.last_use_time = TimePoint::max();
   if (static_cast<double>(head.sampled_bytes) * sample_weight_ >= tenant_bytes_ * kHeadGenerationShare) {
     start_generation();
@@ -216,6 +233,7 @@ void ShadowQueue::move_to_head(uint32_t item_bytes, UnixSeconds expiry, bool is_
 void ShadowQueue::remove_from_generation(Entry& entry, Generation& generation) {
   generation.sampled_bytes -= entry.item_bytes;
   generation.unread_write_count -= entry.is_unread_write ? 1 : 0;
+  generation.key_count -= entry.item_bytes > 0 ? 1 : 0;
   entry.item_bytes = 0;
   entry.is_unread_write = false;
 }
@@ -236,7 +254,7 @@ void ShadowQueue::start_generation() {
     const uint64_t merged_bytes = older.sampled_bytes + newer.sampled_bytes;
     if (static_cast<double>(merged_bytes) <= std::max(min_span, newer_bytes * kMergedGenerationShare)) {
       newer = {older.first_number, merged_bytes, newer.last_use_time,
-               older.unread_write_count + newer.unread_write_count};
+               older.unread_write_count + newer.unread_write_count, older.key_count + newer.key_count};
     } else {
       newer_bytes += static_cast<double>(newer.sampled_bytes);
       generations_[--target] = older;
@@ -262,12 +280,20 @@ void ShadowQueue::sweep_entries(UnixSeconds now) {
   size_t invalid_count = 0;
   double live_bytes = 0;
   bool has_expiries = false;
+  std::vector<UnixSeconds> live_expiries;
   for (auto& [key, entry] : entries_) {
     if (is_older(entry.generation, oldest_number)) continue;
     if (entry.item_bytes > 0 && has_expired(entry.expiry, now)) invalidate_entry(entry);
     ++(entry.item_bytes > 0 ? live_count : invalid_count);
     live_bytes += entry.item_bytes;
     has_expiries |= entry.expiry != 0;
+    if (entry.item_bytes > 0 && entry.expiry != 0) live_expiries.push_back(entry.expiry);
+  }
+  median_expiry_ = 0;
+  if (live_count >= kMinKeysForMeanSize && live_expiries.size() > live_count / 2) {
+    const auto median = live_expiries.begin() + static_cast<ptrdiff_t>(live_count / 2);
+    std::ranges::nth_element(live_expiries, median);
+    median_expiry_ = *median;
   }
   const bool erases_invalid = invalid_count > key_limit_ / 4;
   const auto kept_count = static_cast<double>(live_count + (erases_invalid ? 0 : invalid_count));
@@ -309,8 +335,12 @@ void ShadowQueue::set_sampling_rate(double rate) {
   sample_weight_ = static_cast<float>(1 / get_sampling_rate());
 }
 
-void ShadowQueue::finish_restore() const {
+void ShadowQueue::finish_restore() {
   require_state(!generations_.empty(), "the shadow queue has no generation");
+  for (Generation& generation : generations_) generation.key_count = 0;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.item_bytes > 0) ++generations_[find_position(entry.generation).generation_index].key_count;
+  }
 }
 
 }  // namespace memtide

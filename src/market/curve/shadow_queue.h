@@ -51,6 +51,8 @@ class ShadowQueue {
   bool is_unread_write(uint64_t hash) const;
   // The estimated bytes of all keys, sampled or not, accessed in generation `number` or later.
   double get_bytes_since(uint32_t number) const;
+  // The estimated bytes of the `key_count` most recently used keys, at their mean size if it has fewer.
+  double estimate_newest_bytes(uint64_t key_count) const;
   // Sets the curve's idle_seconds, active_bytes and unread_write_bytes. Requires record_time(now).
   void measure_idle_times(TimePoint now, Duration idle_age, MissCurve& curve) const;
   // At the mean item size of the last sweep, or 0 before there was one.
@@ -60,9 +62,10 @@ class ShadowQueue {
   void visit_state(auto& visit) {
     visit(tenant_bytes_, key_limit_, events_per_second_budget_, current_second_, current_second_event_count_,
           is_over_budget_, threshold_, sample_weight_, entries_, open_misses_, generations_,
-          untracked_write_time_, pause_generation_, items_per_tenant_size_, events_until_sweep_);
+          untracked_write_time_, pause_generation_, items_per_tenant_size_, events_until_sweep_,
+          median_expiry_);
   }
-  void finish_restore() const;
+  void finish_restore();
 
  private:
   static constexpr size_t kMinEventsPerSweep = 256;
@@ -90,6 +93,7 @@ class ShadowQueue {
     uint64_t sampled_bytes;
     TimePoint last_use_time = TimePoint::max();  // The default stands for the next record_time.
     uint32_t unread_write_count = 0;
+    uint32_t key_count = 0;  // Without the deleted and expired ones. finish_restore derives it.
   };
   struct Position {
     size_t generation_index;
@@ -135,6 +139,7 @@ class ShadowQueue {
   uint32_t pause_generation_ = 0;
   double items_per_tenant_size_ = 0;
   size_t events_until_sweep_ = kMinEventsPerSweep;
+  UnixSeconds median_expiry_ = 0;  // Half of the keys of the last sweep have expired by then. 0 is never.
 };
 
 }  // namespace memtide

@@ -29,7 +29,8 @@ inline TenantReport make_tenant_report(CurveEstimator& estimator, const CacheCou
                                        TimePoint now) {
   const uint64_t get_count =
       counters.count_hits() + counters.count_misses() + counters[Counter::kUpdateLookups];
-  return {.curve = estimator.estimate_curve(now, get_count, idle_age),
+  return {.curve = estimator.estimate_curve(now, get_count, idle_age,
+                                            {usage.item_count, usage.live_bytes + usage.index_bytes}),
           .counters = counters,
           .usage = usage,
           .page_limit = page_limit};

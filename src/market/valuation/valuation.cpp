@@ -134,8 +134,8 @@ Valuation evaluate_pages(const MissCurve& curve, const TenantFacts& tenant, cons
   const double write_bytes = find_protected_write_bytes(curve, tenant.idle_age);
   // Credit ends once a surge has run through all the memory that it could hold.
   const bool has_credit =
-      options.uses_credit && curve.frontier_bytes < std::min(capacity.count_bytes(capacity.max_pages),
-                                                             curve.get_bucket_start(kBucketCount - 1));
+      options.uses_credit && curve.credit_frontier_bytes < std::min(capacity.count_bytes(capacity.max_pages),
+                                                                    curve.get_bucket_start(kBucketCount - 1));
   Valuation valuation{
       .active_pages = capacity.count_pages(kDistanceSlack * std::max(reused_bytes, curve.active_bytes)),
       .credit_pages = has_credit ? capacity.max_pages
