@@ -140,6 +140,17 @@ TEST_F(ReplicationTest, AnAddRefillsAnItemThatIsDamagedInBothCopies) {
   EXPECT_EQ(add_item(0), Status::kOk);
 }
 
+TEST_F(ReplicationTest, CompactionReadsTheReplicaOfADamagedCopy) {
+  replicate_all();
+  overwrite_pages(kFirst);
+  for (uint32_t index = 0; index < kItemCount; ++index) {
+    if (index % 4 != 0) client_.execute_operation({.opcode = Opcode::kDelete, .key = make_key(index)});
+  }
+  run_seconds(5);
+  ASSERT_GT(harness_.get_counter(Counter::kChecksumFailures), 0);
+  EXPECT_EQ(count_all_hits(), kItemCount / 4);
+}
+
 TEST_F(ReplicationTest, ReadsGoToTheFasterCopy) {
   replicate_all();
   overwrite_pages(kFirst);

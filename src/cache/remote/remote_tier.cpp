@@ -400,7 +400,10 @@ Segment* RemoteTier::find_segment_to_release(TimePoint now,
   const auto is_candidate = [&](const Segment& segment) {
     return segment.state == SegmentState::kRemote && !segment.is_being_written && is_eligible(segment);
   };
-  return pages_.find_draining_copy(now, [](const Lender&) { return true; }, is_candidate).segment;
+  return pages_
+      .find_draining_copy(
+          now, [](const Lender&) { return true; }, is_candidate)
+      .segment;
 }
 
 bool RemoteTier::is_draining(const Segment& segment) const {
@@ -502,7 +505,11 @@ Segment* RemoteTier::find_segment(SegmentHandle handle) const {
 
 std::optional<RemoteCopy> RemoteTier::find_readable_copy(const Segment& segment, TimePoint now) const {
   if (segment.state != SegmentState::kRemote) return std::nullopt;
-  for (const RemoteCopy copy : get_copies(segment)) {
+  auto copies = get_copies(segment);
+  // The copies take turns after damaged reads, so that the segment is dropped only if each has failed.
+  if (const uint8_t count = segment.maintenance.damaged_read_count; count > 0 && copies.size() > 1)
+    copies = copies.subspan(count % copies.size(), 1);
+  for (const RemoteCopy copy : copies) {
     if ((pages_.is_available(copy, now) || replicas_.contains_copy(copy)) &&
         has_capacity(log_.get_lender(copy), now))
       return copy;
