@@ -205,6 +205,18 @@ TEST(CapacityTest, ATenantThatHasShrunkKeepsNoOpenSegmentForEachWorker) {
   EXPECT_EQ(count_hits(reader, 0, 280, 900), 280);
 }
 
+// It has the 16 slots of 1 MiB that remain of a tenant of 1 GiB.
+TEST(CapacityTest, ATenantThatHasShrunkKeepsItsRemoteItemsWhileItsIndexGrows) {
+  constexpr uint32_t kItemCount = 90'000;
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 1024});
+  harness.release_local_pages(1024 - 16);
+  harness.finish_maintenance();
+  harness.lease_pages(1, 84);
+  TestClient client(harness);
+  store_range(client, 0, kItemCount, 600);
+  EXPECT_EQ(harness.get_usage().item_count, kItemCount);
+}
+
 // The first read of all items would otherwise be as recent as every later one.
 TEST(CapacityTest, KeepsTheOrderOfReadsWhileNothingIsEvicted) {
   for (const int second_count : {3, 300}) {

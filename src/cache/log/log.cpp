@@ -411,7 +411,7 @@ int64_t Log::get_directory_surplus(uint32_t released_slot_count) const {
       (int64_t{allocator_.get_page_count()} * geometry_.slots_per_page) - released_slot_count;
   const int64_t max_count =
       std::min(static_cast<int64_t>(kMaxMetadataShare * static_cast<double>(slot_count)),
-               slot_count - kMinDataSlotCount) -
+               std::max(slot_count - kMinDataSlotCount, slot_count / 2)) -
       index_slot_count_;
   lock.unlock();
   return directories_.count_further_directories(std::max<int64_t>(max_count, 0));

@@ -102,7 +102,8 @@ class Log {
 
   // The index and the directories together get at most this share of the local slots.
   static constexpr double kMaxMetadataShare = 3.0 / 4;
-  // Directories leave at least these to the reserves, the open segments and the chunks of one value.
+  // Directories leave at least these to the reserves, the open segments and the chunks of one value, or half
+  // of the slots if that is less, as in a tenant that has shrunk and keeps its large segments.
   static constexpr uint32_t kMinDataSlotCount = 12;
 
   // The segments that the maintenance thread has not yet been told about.

@@ -27,9 +27,10 @@ MaintenanceStatus PageReleaser::run_step(const SpaceSnapshot& snapshot) {
   const uint32_t slots_per_page = store_.get_geometry().slots_per_page;
   // A resize of the index must be able to finish, beside a head of each kind.
   const uint32_t directory_count = store_.get_log().get_directories().get_slot_count();
+  const uint32_t metadata_count = store_.count_metadata_slots();
   const uint32_t needed_slot_count =
       std::max(store_.get_index().get_peak_block_count() + directory_count + Log::kSpareSlotCount + 3,
-               directory_count > 0 ? store_.count_metadata_slots() + Log::kMinDataSlotCount : 0);
+               directory_count > 0 ? metadata_count + std::min(metadata_count, Log::kMinDataSlotCount) : 0);
   const uint32_t max_page_count =
       std::min(snapshot.release_count,
                subtract_saturating(snapshot.log.page_count * slots_per_page, needed_slot_count)) /
