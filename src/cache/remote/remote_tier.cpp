@@ -400,10 +400,7 @@ Segment* RemoteTier::find_segment_to_release(TimePoint now,
   const auto is_candidate = [&](const Segment& segment) {
     return segment.state == SegmentState::kRemote && !segment.is_being_written && is_eligible(segment);
   };
-  return pages_
-      .find_draining_copy(
-          now, [](const Lender&) { return true; }, is_candidate)
-      .segment;
+  return pages_.find_draining_copy(now, [](const Lender&) { return true; }, is_candidate).segment;
 }
 
 bool RemoteTier::is_draining(const Segment& segment) const {
