@@ -1,5 +1,6 @@
 """Fixtures for all tests. MEMTIDE_BINARY_DIRECTORY selects the build; the default is build/bin."""
 
+import tempfile
 import zlib
 
 import pytest
@@ -39,6 +40,13 @@ def fleet(tmp_path):
     """An empty fleet: add servers, then call start."""
     with Fleet(tmp_path) as new_fleet:
         yield new_fleet
+
+
+@pytest.fixture
+def socket_path():
+    """A path for a Unix socket. In a namespace, tmp_path is too long for one."""
+    with tempfile.TemporaryDirectory() as directory:
+        yield f"{directory}/tenant.sock"
 
 
 @pytest.fixture

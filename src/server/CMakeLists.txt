@@ -13,8 +13,10 @@ memtide_add_library(server
     placement/directory_file.cpp
     placement/directory_service.cpp
     placement/directory_sync.cpp
+    placement/forwarding_acceptor.cpp
     placement/forwarding_service.cpp
     placement/held_clients.cpp
+    placement/home_connector.cpp
     placement/initial_placement.cpp
     placement/peer_exchange.cpp
     placement/placement_manager.cpp

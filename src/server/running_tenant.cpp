@@ -71,7 +71,6 @@ void RunningTenant::replace_warming(const TenantConfig& config, const std::optio
 }
 
 void RunningTenant::release_addresses(const ListeningSockets& next) {
-  // That also closes the forwarded connections, whose local address is the peer port.
   if (std::erase_if(sockets_, [&](const auto& socket) { return std::ranges::count(next, socket) == 0; }) > 0)
     endpoint_->release_addresses(next);
 }

@@ -4,25 +4,19 @@ import signal
 import socket
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.certificates import issue_certificate, make_client_context
 from support.fleet import TIMEOUT_SECONDS, make_tenant
-from support.moves import add_server, move_tenant
+from support.moves import add_server, count_forwarded_connections, move_tenant, start_pair
 from support.processes import wait_until
 from support.text_connection import TextConnection, format_store
 from support.values import make_incompressible_value
 
 BINARY_HEADER = struct.Struct(">BBHBBHIIQ")
-
-
-def start_pair(fleet, **tenant_keys):
-    source = add_server(fleet, "a", make_tenant("carts", "32MiB", **tenant_keys))
-    destination = add_server(fleet, "b")
-    fleet.start()
-    return source, destination
 
 
 def get_binary_value(connection, key):
@@ -180,3 +174,89 @@ def test_write_that_is_abandoned_at_a_paused_forwarder_precedes_its_retry(fleet,
         assert retrying.read_line() == b"STORED"
         wait_until(lambda: checker.get_value(key + b":done") == b"1", "the abandoned writes")
         assert checker.get_value(key) == b"new"
+
+
+def test_burst_of_one_shot_sets_is_stored_although_their_admission_waits(fleet):
+    source, destination = start_pair(fleet)
+    endpoint = source.get_endpoint("carts")
+    move_tenant("carts", source, destination)
+    destination.pause()
+    clients = [TextConnection(endpoint) for _ in range(20)]
+    for index, client in enumerate(clients):
+        client.send_bytes(format_store(b"cart", b"%d" % index))
+        client.socket.shutdown(socket.SHUT_WR)
+    time.sleep(0.1)
+    destination.send_signal(signal.SIGCONT)
+    assert [client.read_line() for client in clients] == [b"STORED"] * len(clients)
+    assert TextConnection(endpoint).get_value(b"cart") is not None
+
+
+def test_closed_connection_that_waits_for_a_fill_does_not_delay_the_fill(fleet):
+    source, destination = start_pair(fleet, miss_wait="5s")
+    endpoint = source.get_endpoint("carts")
+    move_tenant("carts", source, destination)
+    filler, waiter = TextConnection(endpoint), TextConnection(endpoint)
+    assert filler.send_request(b"get cart\r\n") == b"END"
+    waiter.send_bytes(b"get cart\r\n")
+    waiter.socket.shutdown(socket.SHUT_WR)
+    assert filler.send_request(format_store(b"cart", b"1")) == b"STORED"
+    assert waiter.read_line() == b"VALUE cart 0 1"
+
+
+def test_urgent_bytes_are_skipped(fleet):
+    source, destination = start_pair(fleet)
+    client = TextConnection(source.get_endpoint("carts"))
+    move_tenant("carts", source, destination)
+    for value in (b"1", b"2"):
+        client.send_bytes(format_store(b"cart", value))
+        client.socket.send(b"!", socket.MSG_OOB)
+        assert client.read_line() == b"STORED"
+        assert client.get_value(b"cart") == value
+
+
+def test_idle_timeout_closes_connections_that_are_silent_at_the_old_address(fleet):
+    source, destination = start_pair(fleet, idle_timeout="1s")
+    endpoint = source.get_endpoint("carts")
+    clients = [TextConnection(endpoint)]
+    move_tenant("carts", source, destination)
+    clients.append(TextConnection(endpoint))
+    assert [client.read_line() for client in clients] == [b"", b""]
+
+
+def test_connections_survive_further_moves_and_the_loss_of_a_former_home(socket_path, fleet):
+    third = add_server(fleet, "c")
+    first, second = start_pair(fleet, unix_socket=socket_path)
+    clients = [TextConnection(address) for address in (first.get_endpoint("carts"), socket_path)]
+    value = make_incompressible_value("large", 900_000)
+    upload = format_store(b"large", value)
+    move_tenant("carts", first, second)
+    for client in clients:
+        assert client.get_value(b"large") is None
+        client.send_bytes(upload[:500_000])
+
+    move_tenant("carts", second, third)
+    assert [client.send_request(upload[500_000:]) for client in clients] == [b"STORED", b"STORED"]
+    wait_until(lambda: count_forwarded_connections(second) == 0, "the return of the connections")
+    second.kill()
+    assert [client.get_value(b"large") for client in clients] == [value, value]
+
+
+def test_forwarded_connections_survive_a_change_of_listen(fleet):
+    source, destination = start_pair(fleet)
+    client = TextConnection(source.get_endpoint("carts"))
+    move_tenant("carts", source, destination)
+    assert client.send_request(format_store(b"cart", b"1")) == b"STORED"
+    destination.config["tenant"] = [make_tenant("carts", "32MiB", shard="a")]
+    destination.apply_config()
+    assert client.get_value(b"cart") == b"1"
+
+
+def test_move_is_refused_if_the_source_lacks_descriptors_for_its_clients(fleet):
+    source = add_server(fleet, "a", make_tenant("carts", "32MiB"))
+    source.command_prefix = ["prlimit", "--nofile=1024"]
+    add_server(fleet, "b")
+    fleet.start()
+    clients = [TextConnection(source.get_endpoint("carts")) for _ in range(400)]
+    assert not any(client.is_closed() for client in clients)
+    assert "ulimit -n" in source.run_command("move", "carts", "--to", "b", expected_code=1).stderr
+    assert not any(client.is_closed() for client in clients)

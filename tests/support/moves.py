@@ -2,7 +2,7 @@
 
 import json
 
-from support.fleet import Fleet, Server, Table, split_address
+from support.fleet import Fleet, Server, Table, make_tenant, split_address
 
 # A move waits a quarter of the lease term for its destination, and a read timeout is a miss.
 TRADING = {"lease_term": "20s", "read_timeout": "10s"}
@@ -10,6 +10,18 @@ TRADING = {"lease_term": "20s", "read_timeout": "10s"}
 
 def add_server(fleet: Fleet, name: str, *tenants: Table, **node_keys: object) -> Server:
     return fleet.add_server(name, *tenants, node=node_keys, trading=TRADING)
+
+
+def start_pair(fleet: Fleet, **tenant_keys: object) -> tuple[Server, Server]:
+    """Returns server a with the tenant carts, and the empty server b."""
+    source = add_server(fleet, "a", make_tenant("carts", "32MiB", **tenant_keys))
+    destination = add_server(fleet, "b")
+    fleet.start()
+    return source, destination
+
+
+def count_forwarded_connections(server: Server) -> int:
+    return sum(shard["forwarded_connections"] for shard in server.get_status()["moved_shards"])
 
 
 def move_tenant(tenant: str, source: Server, destination: Server, *options: str) -> tuple[str, int]:

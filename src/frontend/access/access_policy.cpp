@@ -44,7 +44,11 @@ bool AccessPolicy::allows_address(const IpAddress& address) const {
   });
 }
 
-bool AccessPolicy::allows_forwarded_address(const IpAddress& address) const {
+bool AccessPolicy::allows_client(const IpAddress& address, const ClientOrigin& origin) const {
+  if (!origin.is_forwarded()) return allows_address(address);
+  // A Unix client uses no TLS, so its bytes would be the tenant's only plaintext on the network.
+  if (tls_context_ && is_user_address(address) && origin.crosses_machines) return false;
+  // A tenant without a guard relies on its loopback address, whereas its old address may be public.
   const bool has_guard = !config_.allow.empty() || requires_authentication() ||
                          (config_.tls && !config_.tls->client_authorities.empty());
   return (has_guard || is_loopback(address) || is_user_address(address)) && allows_address(address);

@@ -19,6 +19,15 @@ using CredentialDigest = std::array<uint8_t, 32>;
 
 CredentialDigest compute_credential_digest(std::string_view username, std::string_view password);
 
+// How a client's connection has reached this server.
+struct ClientOrigin {
+  bool is_forwarded() const { return hop != 0; }
+
+  uint64_t hop = 0;               // The SavedRelay::hop of the old address that forwards it, if any.
+  IpAddress sender_address{};     // Of that server.
+  bool crosses_machines = false;  // Or may do so, before that server.
+};
+
 class AccessPolicy {
  public:
   // Takes the TLS context of `previous` if its certificates are the same, so that sessions still resume.
@@ -26,10 +35,9 @@ class AccessPolicy {
   explicit AccessPolicy(TenantConfig config, const AccessPolicy* previous = nullptr);
 
   const TenantConfig& get_config() const { return config_; }
-  // The address of a Unix socket's client is its user.
-  bool allows_address(const IpAddress& address) const;
-  // A tenant without a guard relies on its loopback address, whereas its old address may be public.
-  bool allows_forwarded_address(const IpAddress& address) const;
+  // The guards that need nothing from the client, for new and open connections alike. The address of a Unix
+  // socket's client is its user.
+  bool allows_client(const IpAddress& address, const ClientOrigin& origin) const;
   bool requires_tls(const IpAddress& address) const { return tls_context_ && !is_user_address(address); }
   // Null without TLS.
   const std::shared_ptr<const TlsServerContext>& get_tls_context() const { return tls_context_; }
@@ -41,6 +49,7 @@ class AccessPolicy {
   }
 
  private:
+  bool allows_address(const IpAddress& address) const;
   bool is_read_only(const CredentialDigest& digest) const;
 
   TenantConfig config_;

@@ -383,6 +383,18 @@ bool Connection::is_inactive_for(Duration duration, TimePoint now) {
   return now - last_activity_time_ >= duration;
 }
 
+bool Connection::is_input_pending(const ForwardedInput& input, TimePoint now) const {
+  const bool has_arrived = input.has_arrived(get_descriptor());
+  if (has_arrived && !input.needs_execution) return false;
+  if (is_held_ || is_runnable() || is_in_round()) return true;
+  if (!is_writable_) return false;  // Nobody waits for a client that does not read.
+  const bool has_unread_bytes = get_socket().count_unread_bytes() > 0;
+  if (!is_delayed()) return !has_arrived || has_unread_bytes;
+  // The connection registers its writes by then, as far as it reads ahead.
+  return (!has_arrived && !has_unread_bytes) ||
+         now < get_status().arrival_time.value_or(last_activity_time_) + PauseDetector::kMinPause;
+}
+
 bool Connection::is_excluded() const {
   return !stream_->is_admitted_by(*context_->policy) || session_.has_revoked_credential();
 }

@@ -108,6 +108,10 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
     return !session_.has_registered_writes() || (context_->tenant.allows_saved_writes && is_transferable());
   }
   int get_descriptor() const { return get_socket().get_descriptor(); }
+  const ClientOrigin& get_origin() const { return get_socket().get_origin(); }
+  // True unless the connection has received `input`, and, if it asks for that, has left no write of it that a
+  // later one could overtake.
+  bool is_input_pending(const ForwardedInput& input, TimePoint now) const;
   // True if the context's policy no longer admits this client.
   bool is_excluded() const;
 

@@ -167,8 +167,29 @@ void ConnectionGroup::update_policy(std::shared_ptr<const AccessPolicy> policy) 
 }
 
 void ConnectionGroup::close_unserved_connections(const ListeningSockets& sockets) {
-  close_connections_if(
-      [&](const Entry& entry) { return !serves_local_address(sockets, entry.connection.get_descriptor()); });
+  close_connections_if([&](const Entry& entry) {
+    const Connection& connection = entry.connection;
+    return connection.get_origin().is_forwarded()
+               ? sockets.empty()
+               : !serves_local_address(sockets, connection.get_descriptor());
+  });
+}
+
+void ConnectionGroup::close_forwarded_connections(const OriginPredicate& is_excluded) {
+  close_connections_if([&](const Entry& entry) {
+    return entry.connection.get_origin().is_forwarded() && is_excluded(entry.connection.get_origin());
+  });
+}
+
+std::vector<uint64_t> ConnectionGroup::find_pending_inputs(const ForwardedInputs& inputs) {
+  const TimePoint now = Clock::now();
+  std::vector<uint64_t> hops;
+  for (const Entry& entry : entries_) {
+    const auto input = inputs.find(entry.connection.get_origin().hop);
+    if (input != inputs.end() && entry.connection.is_input_pending(input->second, now))
+      hops.push_back(input->first);
+  }
+  return hops;
 }
 
 void ConnectionGroup::close_connections(std::function<void()> on_closed) {

@@ -70,6 +70,9 @@ class ConnectionGroup : public Scheduler::Task, public std::enable_shared_from_t
   void update_policy(std::shared_ptr<const AccessPolicy> policy);
   // Closes the connections to addresses that `sockets` do not serve.
   void close_unserved_connections(const ListeningSockets& sockets);
+  // See TenantEndpoint for these two.
+  void close_forwarded_connections(const OriginPredicate& is_excluded);
+  std::vector<uint64_t> find_pending_inputs(const ForwardedInputs& inputs);
   // Closes all connections. `on_closed` is called once their remote reads have completed.
   void close_connections(std::function<void()> on_closed);
 

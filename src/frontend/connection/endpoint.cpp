@@ -161,13 +161,52 @@ void Endpoint::add_forwarded_connection(int descriptor, ForwardedClient client, 
           [group = groups_[worker_index].get(), stream = std::move(stream),
            saved = std::move(saved)]() mutable { group->restore_connection(std::move(stream), saved); });
     };
-    listener_.accept_forwarded_connection(descriptor, client.address, greeting, add_plain_stream);
+    listener_.accept_forwarded_connection(descriptor, client, greeting, add_plain_stream);
   });
 }
 
 void Endpoint::wait_for_forwarded_connections() {
   run_and_wait(resources_.acceptor_context, [] {});
   for (const auto& worker : resources_.workers) run_and_wait(*worker, [] {});
+}
+
+bool Endpoint::admits_forwarded_client(int descriptor, const ForwardedClient& client) const {
+  return listener_.get_policy()->allows_client(client.address, find_client_origin(descriptor, client.hops));
+}
+
+void Endpoint::close_forwarded_connections(const OriginPredicate& is_excluded) {
+  const ConnectionMover::Pause pause = mover_.pause_moves();
+  run_and_wait(resources_.acceptor_context, [&] { listener_.exclude_origins(is_excluded); });
+  for (size_t index = 0; index < groups_.size(); ++index)
+    run_and_wait(*resources_.workers[index],
+                 [&] { groups_[index]->close_forwarded_connections(is_excluded); });
+}
+
+// It passes through the acceptor thread, as the admitted connections have.
+void Endpoint::find_pending_inputs(const std::vector<ForwardedInput>& inputs,
+                                   std::function<void(std::vector<uint64_t>)> on_found) {
+  struct Search {
+    ForwardedInputs inputs;
+    std::mutex mutex;
+    std::vector<uint64_t> pending_hops;
+  };
+  const std::shared_ptr<Search> search(new Search, [on_found = std::move(on_found)](Search* finished) {
+    on_found(std::move(finished->pending_hops));
+    delete finished;
+  });
+  for (const ForwardedInput& input : inputs) search->inputs[input.hop] = input;
+  asio::post(resources_.acceptor_context, [this, search] {
+    search->pending_hops = listener_.find_pending_inputs(search->inputs);
+    const ConnectionMover::Pause pause = mover_.pause_moves();
+    for (size_t index = 0; index < groups_.size(); ++index) {
+      if (tenant_.worker_counters[index].connections.size() == 0) continue;
+      resources_.workers[index]->post_task([group = groups_[index].get(), search, pause] {
+        const std::vector<uint64_t> hops = group->find_pending_inputs(search->inputs);
+        const std::scoped_lock lock(search->mutex);
+        search->pending_hops.insert(search->pending_hops.end(), hops.begin(), hops.end());
+      });
+    }
+  });
 }
 
 void Endpoint::set_warming_port(std::shared_ptr<WarmingPort> port) {

@@ -48,6 +48,10 @@ class Endpoint final : public TenantEndpoint {
   void restore_connections(const SavedEndpoint& saved) override;
   void add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) override;
   void wait_for_forwarded_connections() override;
+  bool admits_forwarded_client(int descriptor, const ForwardedClient& client) const override;
+  void close_forwarded_connections(const OriginPredicate& is_excluded) override;
+  void find_pending_inputs(const std::vector<ForwardedInput>& inputs,
+                           std::function<void(std::vector<uint64_t>)> on_found) override;
   void set_warming_port(std::shared_ptr<WarmingPort> port) override;
   WorkerExecutor get_executor() const override;
   ConnectionCounters get_counters() const override { return tenant_.get_connection_counters(); }

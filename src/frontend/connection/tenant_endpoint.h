@@ -8,6 +8,7 @@
 #include "base/statistics/latency_histogram.h"
 #include "base/system/listening_socket.h"
 #include "config/config.h"
+#include "frontend/stream/forwarded_input.h"
 #include "memory/page_io.h"
 #include "migration/handover/saved_endpoint.h"
 
@@ -47,7 +48,8 @@ class TenantEndpoint {
   // Open connections stay, unless the new allow list or the new credentials exclude them.
   virtual void update_config(const TenantConfig& config) = 0;
   // Prepares set_sockets(next): stops accepting from other sockets, and closes the connections to addresses
-  // that `next` does not serve. Another endpoint may then take those addresses.
+  // that `next` does not serve. Another endpoint may then take those addresses. Forwarded connections stay
+  // unless `next` is empty.
   virtual void release_addresses(const ListeningSockets& next) = 0;
   // Accepts connections from these sockets only. No other endpoint may have any of them.
   virtual void set_sockets(const ListeningSockets& sockets) = 0;
@@ -76,6 +78,12 @@ class TenantEndpoint {
   virtual void add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) = 0;
   // Returns once the workers have those connections.
   virtual void wait_for_forwarded_connections() = 0;
+  // False if the guards will refuse that connection. Must not overlap with update_config.
+  virtual bool admits_forwarded_client(int descriptor, const ForwardedClient& client) const = 0;
+  virtual void close_forwarded_connections(const OriginPredicate& is_excluded) = 0;
+  // Passes the hops of the unfulfilled `inputs` to `on_found`, on any thread. Does not wait.
+  virtual void find_pending_inputs(const std::vector<ForwardedInput>& inputs,
+                                   std::function<void(std::vector<uint64_t>)> on_found) = 0;
 
   // Requests that execute after the call pass through `port`, which can be null. See WarmingGate.
   virtual void set_warming_port(std::shared_ptr<WarmingPort> port) = 0;

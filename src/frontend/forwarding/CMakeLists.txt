@@ -1,3 +1,3 @@
 memtide_add_library(frontend_forwarding
-  SOURCES forwarder.cpp relay.cpp
+  SOURCES delivery_queue.cpp forwarder.cpp relay.cpp
   DEPENDS memtide_frontend_stream memtide_peer)

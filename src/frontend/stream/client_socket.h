@@ -17,6 +17,7 @@
 #include "base/types.h"
 #include "frontend/ordering/input_times.h"
 #include "frontend/session/connection_list.h"
+#include "frontend/stream/forwarded_input.h"
 
 namespace memtide {
 
@@ -64,10 +65,13 @@ class ClientSocket {
     list.add_socket(descriptor_);
   }
 
+  const ClientOrigin& get_origin() const { return origin_; }
+  void set_origin(const ClientOrigin& origin) { origin_ = origin; }
+
   int get_descriptor() const { return descriptor_; }
   const IpAddress& get_address() const { return address_; }
   // Without them, ArrivalOrder dates its input.
-  bool has_timestamps() const { return !is_user_address(address_); }
+  bool has_timestamps() const { return !is_user_address(address_) || origin_.is_forwarded(); }
   // Counts the tenant's connections.
   uint64_t get_accept_index() const { return accept_index_; }
 
@@ -112,6 +116,7 @@ class ClientSocket {
   const int descriptor_;
   const IpAddress address_;
   const uint64_t accept_index_;
+  ClientOrigin origin_;
   ConnectionList* list_;
   std::atomic<uint32_t>& process_count_;
 };

@@ -69,6 +69,20 @@ void Handshaker::process_arrived_input(std::function<void()> on_processed) {
   report_progress();
 }
 
+std::vector<uint64_t> Handshaker::find_pending_inputs(const ForwardedInputs& inputs) const {
+  std::vector<uint64_t> hops;
+  for (const std::shared_ptr<Handshake>& handshake : started_handshakes_) {
+    const ClientSocket& socket = handshake->stream->get_socket();
+    const auto input = inputs.find(socket.get_origin().hop);
+    if (input == inputs.end()) continue;
+    if (!input->second.has_arrived(socket.get_descriptor()) ||
+        (input->second.needs_execution &&
+         (handshake->state != Handshake::State::kAwaitsInput || socket.has_input())))
+      hops.push_back(input->first);
+  }
+  return hops;
+}
+
 void Handshaker::stop() {
   std::unique_lock lock(mutex_);
   task_finished_.wait(lock, [this] { return task_count_ == 0; });

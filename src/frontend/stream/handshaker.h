@@ -41,6 +41,8 @@ class Handshaker {
   // Calls `on_processed` once the started handshakes have processed the input that has arrived. A client of
   // any other cannot have sent a request. Requires that the previous call's callback has run.
   void process_arrived_input(std::function<void()> on_processed);
+  // Returns the hops of those `inputs` that a started handshake has not processed.
+  std::vector<uint64_t> find_pending_inputs(const ForwardedInputs& inputs) const;
   // Closes all streams, after their running steps. No callback follows.
   void stop();
 

@@ -98,9 +98,14 @@ std::unique_ptr<Stream> Listener::adopt_connection(const SavedConnection& saved,
   auto socket = std::make_unique<ClientSocket>(saved.descriptor, saved.address, saved.accept_index,
                                                tenant_.worker_counters[worker_index].connections,
                                                resources_.open_connections);
+  socket->set_origin(find_client_origin(saved.descriptor, saved.hops));
   if (!closes_.watch_connection({worker_index, saved.descriptor})) return nullptr;
-  if (!socket->has_timestamps())
+  if (socket->has_timestamps()) {  // Not every listener has had these options.
+    ClientSocket::configure_listener(saved.descriptor);
+    socket->set_unsent_limit(saved.has_unsent_limit);
+  } else {
     closes_.get_arrival_order().watch_connection(saved.descriptor, /*is_accepted=*/false);
+  }
   return std::make_unique<Stream>(std::move(socket), *pacer_);
 }
 
@@ -124,25 +129,24 @@ boost::system::error_code Listener::accept_connection(const ListeningSocket& soc
   if (!socket.get_path().empty()) closes_.get_arrival_order().collect_events();
   const int descriptor = accept_client(socket.get_descriptor(), address);
   const int error = descriptor < 0 && errno != ECONNABORTED ? errno : 0;
-  if (descriptor >= 0) admit_connection(descriptor, address, callbacks_.add_stream, /*is_forwarded=*/false);
+  if (descriptor >= 0) admit_connection(descriptor, address, callbacks_.add_stream, ClientOrigin());
   closes_.finish_accept();
   return {error, boost::system::system_category()};
 }
 
 // The forwarder sends requests once it has the greeting, and a round must not miss them.
-void Listener::accept_forwarded_connection(int descriptor, const IpAddress& address,
+void Listener::accept_forwarded_connection(int descriptor, const ForwardedClient& client,
                                            std::string_view greeting, const StreamHandler& add_plain_stream) {
-  // A timestamp without a control buffer would truncate each read. See ClientSocket::receive_bytes.
-  if (!is_user_address(address)) ClientSocket::configure_listener(descriptor);
+  ClientSocket::configure_listener(descriptor);
   closes_.start_accept();
   send(descriptor, greeting.data(), greeting.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  admit_connection(descriptor, address, add_plain_stream, /*is_forwarded=*/true);
+  admit_connection(descriptor, client.address, add_plain_stream, find_client_origin(descriptor, client.hops));
   closes_.finish_accept();
 }
 
 void Listener::admit_connection(int descriptor, const IpAddress& address,
-                                const StreamHandler& add_plain_stream, bool is_forwarded) {
-  if (!(is_forwarded ? policy_->allows_forwarded_address(address) : policy_->allows_address(address))) {
+                                const StreamHandler& add_plain_stream, const ClientOrigin& origin) {
+  if (!policy_->allows_client(address, origin)) {
     tenant_.denied_connections.add(1);
     refuse_connection(descriptor, kDeniedAddressLine);
     return;
@@ -158,25 +162,36 @@ void Listener::admit_connection(int descriptor, const IpAddress& address,
     refuse_connection(descriptor, kTooManyConnectionsLine);
     return;
   }
-  if (is_user_address(address)) closes_.get_arrival_order().watch_connection(descriptor, !is_forwarded);
+  if (is_user_address(address) && !origin.is_forwarded())
+    closes_.get_arrival_order().watch_connection(descriptor, /*is_accepted=*/true);
   configure_client_socket(descriptor);
   tenant_.accepted_connections.add(1);
   auto socket = std::make_unique<ClientSocket>(descriptor, address, tenant_.accepted_connections.get_value(),
                                                tenant_.worker_counters[worker_index].connections,
                                                resources_.open_connections);
+  socket->set_origin(origin);
   if (!policy_->requires_tls(address))
     return add_plain_stream(worker_index, std::make_unique<Stream>(std::move(socket), *pacer_));
   handshaker_.add_stream(
       std::make_unique<TlsClientStream>(std::move(socket), *pacer_,
                                         get_tls_state_bytes(policy_->get_config()), tenant_.tls_state_bytes),
-      std::bind_front(&Listener::add_secured_stream, this, worker_index, is_forwarded));
+      std::bind_front(&Listener::add_secured_stream, this, worker_index));
+}
+
+void Listener::exclude_origins(OriginPredicate is_excluded) {
+  is_excluded_ = std::move(is_excluded);
+  last_excluded_index_ = tenant_.accepted_connections.get_value();
 }
 
 // A reload may have excluded the client during its handshake.
-void Listener::add_secured_stream(uint32_t worker_index, bool is_forwarded, std::unique_ptr<Stream> stream) {
-  if (stream->is_admitted_by(*policy_) &&
-      (is_forwarded || serves_local_address(sockets_, stream->get_socket().get_descriptor())))
-    callbacks_.add_stream(worker_index, std::move(stream));
+void Listener::add_secured_stream(uint32_t worker_index, std::unique_ptr<Stream> stream) {
+  const ClientSocket& socket = stream->get_socket();
+  const ClientOrigin& origin = socket.get_origin();
+  const bool is_excluded =
+      socket.get_accept_index() <= last_excluded_index_ && origin.is_forwarded() && is_excluded_(origin);
+  const bool is_served = origin.is_forwarded() ? !sockets_.empty() && !is_excluded
+                                               : serves_local_address(sockets_, socket.get_descriptor());
+  if (is_served && stream->is_admitted_by(*policy_)) callbacks_.add_stream(worker_index, std::move(stream));
 }
 
 }  // namespace memtide

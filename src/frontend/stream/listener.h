@@ -61,8 +61,13 @@ class Listener {
   // Returns the stream of a connection that another program has accepted, or null after closing it.
   std::unique_ptr<Stream> adopt_connection(const SavedConnection& saved, uint32_t worker_index);
   // Sends `greeting`, and treats the connection as an accepted one from `address`.
-  void accept_forwarded_connection(int descriptor, const IpAddress& address, std::string_view greeting,
+  void accept_forwarded_connection(int descriptor, const ForwardedClient& client, std::string_view greeting,
                                    const StreamHandler& add_plain_stream);
+  // Applies to the forwarded connections that are in their TLS handshake.
+  void exclude_origins(OriginPredicate is_excluded);
+  std::vector<uint64_t> find_pending_inputs(const ForwardedInputs& inputs) const {
+    return handshaker_.find_pending_inputs(inputs);
+  }
   // No callback follows.
   void stop();
 
@@ -71,8 +76,8 @@ class Listener {
   void accept_queued_connections(Acceptor& acceptor);
   boost::system::error_code accept_connection(const ListeningSocket& socket);
   void admit_connection(int descriptor, const IpAddress& address, const StreamHandler& add_plain_stream,
-                        bool is_forwarded);
-  void add_secured_stream(uint32_t worker_index, bool is_forwarded, std::unique_ptr<Stream> stream);
+                        const ClientOrigin& origin);
+  void add_secured_stream(uint32_t worker_index, std::unique_ptr<Stream> stream);
 
   ListenerResources& resources_;
   TenantContext& tenant_;
@@ -83,6 +88,8 @@ class Listener {
   std::list<Acceptor> acceptors_;
   ListeningSockets sockets_;
   Handshaker handshaker_;
+  OriginPredicate is_excluded_;  // Of the connections up to `last_excluded_index_`.
+  uint64_t last_excluded_index_ = 0;
   bool is_held_ = false;
 };
 

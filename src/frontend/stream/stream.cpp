@@ -7,7 +7,7 @@ namespace memtide {
 
 bool Stream::is_admitted_by(const AccessPolicy& policy) const {
   const IpAddress& address = socket_->get_address();
-  return policy.allows_address(address) && !policy.requires_tls(address);
+  return policy.allows_client(address, socket_->get_origin()) && !policy.requires_tls(address);
 }
 
 ssize_t Stream::write_paced_parts(std::span<iovec> parts) {

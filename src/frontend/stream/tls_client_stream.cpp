@@ -312,7 +312,7 @@ size_t TlsClientStream::get_buffered_bytes() const {
 
 bool TlsClientStream::is_admitted_by(const AccessPolicy& policy) const {
   const TlsServerContext* context = policy.get_tls_context().get();
-  return policy.allows_address(get_socket().get_address()) &&
+  return policy.allows_client(get_socket().get_address(), get_socket().get_origin()) &&
          (context == nullptr || context->admits_client(authority_));
 }
 

@@ -65,8 +65,12 @@ void attach_tenant_clients(ControlLoop& control, const TenantConfig& tenant,
   control.run_task([&](const Context& context) {
     context.tenants.find_tenant(tenant.name)->apply_endpoint_config(tenant);
   });
+  // The endpoint is new, and orders its connections' writes by distinct indexes.
+  std::ranges::sort(connections, {}, &SavedConnection::accept_index);
+  uint64_t accepted_count = 0;
+  for (SavedConnection& connection : connections) connection.accept_index = ++accepted_count;
   run_paused(control, tenant.name, [&](TenantEndpoint& endpoint) {
-    endpoint.restore_connections({.connections = std::move(connections)});
+    endpoint.restore_connections({.connections = std::move(connections), .accepted_count = accepted_count});
   });
 }
 
@@ -74,10 +78,11 @@ DetachedClients detach_tenant_clients(ControlLoop& control, const std::string& t
                                       bool includes_unix_clients) {
   return control.run_task([&](const Context& context) {
     DetachedClients clients{.endpoint = context.tenants.find_tenant(tenant)->take_endpoint()};
+    clients.endpoint->wait_for_forwarded_connections();
     std::unique_ptr<ThreadPause> pause = context.frontend.pause_threads();
     for (SavedConnection& connection : clients.endpoint->save_connections().connections) {
-      if (is_sending_chain(connection) || (is_user_address(connection.address) && !includes_unix_clients))
-        continue;
+      const bool is_unix_client = is_user_address(connection.address) && connection.hops.empty();
+      if (is_sending_chain(connection) || (is_unix_client && !includes_unix_clients)) continue;
       connection.descriptor = fcntl(connection.descriptor, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
       if (connection.descriptor >= 0) clients.relays.push_back({.client = std::move(connection)});
     }
