@@ -210,9 +210,17 @@ std::vector<FleetProblem> find_problems(const FleetStatus& fleet) {
 
 std::vector<json> summarize_tenants(const FleetStatus& fleet, bool combines_shards) {
   std::map<std::pair<std::string, const RunningServer*>, json> totals;
-  for (const RunningServer& server : fleet.servers) {
-    for (const json& shard : server.status.at("tenants"))
-      add_shard(totals[{shard.at("name"), combines_shards ? nullptr : &server}], server, shard);
+  std::set<ShardName> counted_shards;
+  // During a move, both servers have the shard, and at most one serves it.
+  for (const bool is_serving : {true, false}) {
+    for (const RunningServer& server : fleet.servers) {
+      for (const json& shard : server.status.at("tenants")) {
+        if (shard.value("serving", true) != is_serving) continue;
+        if (counted_shards.emplace(shard.at("name"), shard.value("shard", server.node.name)).second ||
+            is_serving)
+          add_shard(totals[{shard.at("name"), combines_shards ? nullptr : &server}], server, shard);
+      }
+    }
   }
   std::vector<json> tenants;
   tenants.reserve(totals.size());
