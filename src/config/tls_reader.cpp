@@ -43,10 +43,10 @@ std::optional<TlsConfig> read_tls_config(TableReader& reader, const std::filesys
            [&](const std::string& pem) { return check_private_key(pem, tls.certificate_chain); });
   read_pem("tls_client_ca_file", kMaxAuthorityFileBytes, tls.client_ca_file, tls.client_authorities,
            [&](const std::string& pem) { return check_authorities(pem, now).map(record_expiry); });
-  if (const auto context =
-          TlsServerContext::create(tls.certificate_chain, tls.private_key, tls.client_authorities);
-      !context)
-    reader.report_error("tls_certificate_file", "tls_certificate_file: {}", context.error());
+  const Result<> usable =
+      TlsServerContext::create(tls.certificate_chain, tls.private_key, tls.client_authorities)
+          .and_then([&](const auto& context) { return now ? context->check_handshake() : Result<>(); });
+  if (!usable) reader.report_error("tls_certificate_file", "tls_certificate_file: {}", usable.error());
   return tls;
 }
 

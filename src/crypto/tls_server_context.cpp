@@ -7,7 +7,9 @@
 #include <fmt/chrono.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/sha.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <cstring>
@@ -24,6 +26,9 @@ using PrivateKey = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 
 // Keys of 2,048 bits with RSA and 224 with elliptic curves, and no SHA-1.
 constexpr int kMinSecurityLevel = 2;
+constexpr int kMinSecurityBits = 112;
+// With the longest chain, the handshake must still fit a new socket's send buffer.
+constexpr int kMaxAuthorityNameBytes = 8192;
 constexpr long kMaxClientChainBytes = 16384;
 constexpr long kTicketLifetimeSeconds = 7200;
 // A certificate that was issued a moment ago can seem to be from the future.
@@ -83,16 +88,50 @@ int64_t to_unix_seconds(const ASN1_TIME* time) {
   return ASN1_TIME_to_tm(time, &fields) == 1 ? timegm(&fields) : 0;
 }
 
+std::string format_subject(const X509* certificate) {
+  std::array<char, 256> subject{};
+  X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
+  return subject.data();
+}
+
 // Returns the expiry.
 Result<int64_t> check_validity(const X509* certificate, std::optional<int64_t> now) {
   const int64_t start = to_unix_seconds(X509_get0_notBefore(certificate));
   const int64_t expiry = to_unix_seconds(X509_get0_notAfter(certificate));
   if (!now || (*now <= expiry && start <= *now + kMaxClockSkewSeconds)) return expiry;
-  std::array<char, 256> subject{};
-  X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
-  return make_error(R"(the certificate "{}" {} {:%F %T} UTC)", subject.data(),
+  return make_error(R"(the certificate "{}" {} {:%F %T} UTC)", format_subject(certificate),
                     now > expiry ? "expired on" : "is not valid before",
                     fmt::gmtime(now > expiry ? expiry : start));
+}
+
+// Returns the expiry.
+Result<int64_t> check_authority(const X509* certificate, std::optional<int64_t> now) {
+  if (now && EVP_PKEY_get_security_bits(X509_get0_pubkey(certificate)) < kMinSecurityBits) {
+    ERR_clear_error();
+    return make_error(R"(the key of the certificate "{}" is weaker than RSA 2048)",
+                      format_subject(certificate));
+  }
+  return check_validity(certificate, now);
+}
+
+// A client with several certificates selects one by these names. Without any, it may send each.
+bool announce_authorities(SSL_CTX* context, const std::vector<Certificate>& authorities) {
+  STACK_OF(X509_NAME)* const names = sk_X509_NAME_new_null();
+  SSL_CTX_set_client_CA_list(context, names);
+  int total_bytes = 0;
+  for (const Certificate& certificate : authorities) {
+    // The file may also have a client's own certificate, which that client selects by its issuer.
+    const X509_NAME* name = X509_check_ca(certificate.get()) != 0 ? X509_get_subject_name(certificate.get())
+                                                                  : X509_get_issuer_name(certificate.get());
+    total_bytes += static_cast<int>(sizeof(uint16_t)) + i2d_X509_NAME(name, nullptr);
+    X509_NAME* const copy = X509_NAME_dup(name);
+    if (copy == nullptr || sk_X509_NAME_push(names, copy) <= 0) {
+      X509_NAME_free(copy);
+      return false;
+    }
+  }
+  if (total_bytes > kMaxAuthorityNameBytes) SSL_CTX_set_client_CA_list(context, nullptr);
+  return true;
 }
 
 TlsServerContext::AuthorityDigest compute_authority_digest(const X509* certificate) {
@@ -101,23 +140,42 @@ TlsServerContext::AuthorityDigest compute_authority_digest(const X509* certifica
   return digest;
 }
 
-// A ticket lacks the client's chain, so the session records where that has led.
-int verify_client(X509_STORE_CTX* store, void* /*argument*/) {
-  if (X509_verify_cert(store) != 1) return 0;
-  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(store);
-  const auto digest = compute_authority_digest(sk_X509_value(chain, sk_X509_num(chain) - 1));
-  const auto* connection =
-      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
-  return SSL_SESSION_set1_ticket_appdata(SSL_get_session(connection), digest.data(), digest.size());
+// A ticket lacks the client's chain, so the session records this of it.
+struct VerifiedChain {
+  TlsServerContext::AuthorityDigest authority{};
+  int64_t expiry = INT64_MAX;  // The first of its certificates, in Unix seconds.
+};
+
+std::optional<VerifiedChain> get_verified_chain(SSL_SESSION* session) {
+  void* bytes = nullptr;
+  size_t byte_count = 0;
+  SSL_SESSION_get0_ticket_appdata(session, &bytes, &byte_count);
+  VerifiedChain chain;
+  if (byte_count != sizeof(chain)) return std::nullopt;
+  std::memcpy(&chain, bytes, sizeof(chain));
+  return chain;
 }
 
-// Each resumption yields a new ticket, with which a client would otherwise outlast its certificate.
+int verify_client(X509_STORE_CTX* store, void* /*argument*/) {
+  if (X509_verify_cert(store) != 1) return 0;
+  const STACK_OF(X509)* certificates = X509_STORE_CTX_get0_chain(store);
+  const int count = sk_X509_num(certificates);
+  VerifiedChain chain{.authority = compute_authority_digest(sk_X509_value(certificates, count - 1))};
+  for (int index = 0; index < count; ++index)
+    chain.expiry =
+        std::min(chain.expiry, to_unix_seconds(X509_get0_notAfter(sk_X509_value(certificates, index))));
+  const auto* connection =
+      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  return SSL_SESSION_set1_ticket_appdata(SSL_get_session(connection), &chain, sizeof(chain));
+}
+
+// Each resumption yields a new ticket, with which a client would otherwise outlast its certificates.
 SSL_TICKET_RETURN check_ticket(SSL* /*connection*/, SSL_SESSION* session, const unsigned char* /*key_name*/,
                                size_t /*key_name_bytes*/, SSL_TICKET_STATUS status, void* /*argument*/) {
   if (status != SSL_TICKET_SUCCESS && status != SSL_TICKET_SUCCESS_RENEW)
     return SSL_TICKET_RETURN_IGNORE_RENEW;
-  const X509* certificate = SSL_SESSION_get0_peer(session);
-  if (certificate != nullptr && !check_validity(certificate, std::time(nullptr)))
+  const std::optional<VerifiedChain> chain = get_verified_chain(session);
+  if (SSL_SESSION_get0_peer(session) != nullptr && (!chain || std::time(nullptr) > chain->expiry))
     return SSL_TICKET_RETURN_IGNORE_RENEW;
   return status == SSL_TICKET_SUCCESS ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_USE_RENEW;
 }
@@ -130,14 +188,11 @@ bool configure_protocol(SSL_CTX* context) {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_timeout(context, kTicketLifetimeSeconds);
   SSL_CTX_set_max_cert_list(context, kMaxClientChainBytes);
-  // OpenSSL resumes no session of a verified client without one. The ticket key already separates contexts.
-  constexpr std::array<unsigned char, 1> kSessionScope{};
   return SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) == 1 &&
          SSL_CTX_set_ciphersuites(
              context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
          SSL_CTX_set_cipher_list(context, "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20") == 1 &&
          SSL_CTX_set_num_tickets(context, 1) == 1 &&
-         SSL_CTX_set_session_id_context(context, kSessionScope.data(), kSessionScope.size()) == 1 &&
          SSL_CTX_set_session_ticket_cb(context, nullptr, check_ticket, nullptr) == 1;
 }
 
@@ -162,9 +217,9 @@ Result<int64_t> check_certificate_chain(std::string_view chain, std::optional<in
 
 Result<int64_t> check_authorities(std::string_view authorities, std::optional<int64_t> now) {
   return parse_certificates(authorities).and_then([&](const std::vector<Certificate>& certificates) {
-    Result<int64_t> first_expiry = check_validity(certificates.front().get(), now);
+    Result<int64_t> first_expiry = check_authority(certificates.front().get(), now);
     for (const Certificate& certificate : certificates) {
-      if (const Result<int64_t> expiry = check_validity(certificate.get(), now))
+      if (const Result<int64_t> expiry = check_authority(certificate.get(), now))
         first_expiry = std::min(first_expiry.value_or(INT64_MAX), *expiry);
     }
     return first_expiry;
@@ -193,6 +248,7 @@ Result<std::shared_ptr<const TlsServerContext>> TlsServerContext::create(
         return client_authorities.empty() ? Result<>()
                                           : server->require_client_certificates(client_authorities);
       })
+      .and_then([&] { return server->restrict_sessions(chain, client_authorities); })
       .map([&]() -> std::shared_ptr<const TlsServerContext> { return server; });
 }
 
@@ -219,6 +275,7 @@ Result<> TlsServerContext::require_client_certificates(std::string_view authorit
     if (X509_STORE_add_cert(store, certificate.get()) != 1) return make_refusal("a client authority");
     authorities_.insert(compute_authority_digest(certificate.get()));
   }
+  if (!announce_authorities(context_.get(), *certificates)) return make_refusal("the authorities' names");
   // An intermediate authority can be trusted without its root, and so without the root's other clients.
   X509_STORE_set_flags(store, X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -226,14 +283,45 @@ Result<> TlsServerContext::require_client_certificates(std::string_view authorit
   return {};
 }
 
+// Inherited ticket keys must not admit the clients of other certificates.
+Result<> TlsServerContext::restrict_sessions(std::string_view chain, std::string_view authorities) {
+  const std::string text = fmt::format("{}:{}{}", chain.size(), chain, authorities);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  if (SSL_CTX_set_session_id_context(context_.get(), digest.data(), digest.size()) != 1)
+    return make_refusal("the session context");
+  return {};
+}
+
+std::string TlsServerContext::get_ticket_keys() const {
+  std::string keys(SSL_CTX_get_tlsext_ticket_keys(context_.get(), nullptr, 0), '\0');
+  SSL_CTX_get_tlsext_ticket_keys(context_.get(), keys.data(), std::ssize(keys));
+  return keys;
+}
+
+void TlsServerContext::set_ticket_keys(std::string keys) const {
+  if (keys.size() == get_ticket_keys().size())
+    SSL_CTX_set_tlsext_ticket_keys(context_.get(), keys.data(), std::ssize(keys));
+}
+
+Result<> TlsServerContext::check_handshake() const {
+  const std::shared_ptr<SSL_CTX> client_context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+  if (!client_context) return make_refusal("a client's settings");
+  TlsEngine client(client_context.get());
+  SSL_connect(client.get_connection());
+  const std::string hello = client.take_output();
+  TlsEngine server(context_.get());
+  server.set_input(hello);
+  ERR_clear_error();
+  if (SSL_get_error(server.get_connection(), SSL_accept(server.get_connection())) == SSL_ERROR_WANT_READ)
+    return {};
+  return make_error("no client can use the certificate ({}): use a key of RSA, P-256, P-384 or Ed25519",
+                    TlsEngine::take_error("unknown cause"));
+}
+
 std::optional<TlsServerContext::AuthorityDigest> TlsServerContext::get_authority(const SSL* connection) {
-  void* bytes = nullptr;
-  size_t byte_count = 0;
-  SSL_SESSION_get0_ticket_appdata(SSL_get_session(connection), &bytes, &byte_count);
-  AuthorityDigest digest{};
-  if (byte_count != digest.size()) return std::nullopt;
-  std::memcpy(digest.data(), bytes, digest.size());
-  return digest;
+  const std::optional<VerifiedChain> chain = get_verified_chain(SSL_get_session(connection));
+  return chain ? std::optional(chain->authority) : std::nullopt;
 }
 
 }  // namespace memtide

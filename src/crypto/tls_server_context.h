@@ -2,7 +2,7 @@
 // secrecy and AEAD ciphers only. Sessions resume by tickets, under a random key of the context, so the server
 // stores none. Errors never quote a key.
 //
-// Immutable, and so thread-safe.
+// Thread-safe, except for set_ticket_keys.
 #pragma once
 
 #include <openssl/types.h>
@@ -12,6 +12,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
@@ -19,7 +20,7 @@
 namespace memtide {
 
 // These take PEM, check it at the Unix time `now`, and return the next time at which a certificate expires.
-// All of a chain must be valid, and one of the authorities. Without `now`, all are valid.
+// All of a chain must be valid, and one of the authorities valid and strong. Without `now`, all pass.
 Result<int64_t> check_certificate_chain(std::string_view chain, std::optional<int64_t> now);
 Result<int64_t> check_authorities(std::string_view authorities, std::optional<int64_t> now);
 // Also fails unless `key` belongs to the first certificate of `chain`.
@@ -36,6 +37,14 @@ class TlsServerContext {
 
   SSL_CTX* get_native_context() const { return context_.get(); }
 
+  // With these keys, another context of the same certificates resumes the sessions of this one.
+  std::string get_ticket_keys() const;
+  // Requires that no handshake has started. Ignores keys of another length, such as empty ones.
+  void set_ticket_keys(std::string keys) const;
+
+  // Fails if a client with OpenSSL's defaults would get no answer to its ClientHello.
+  Result<> check_handshake() const;
+
   // Requires a finished handshake, which may have resumed a session. Returns nothing without a client
   // certificate.
   static std::optional<AuthorityDigest> get_authority(const SSL* connection);
@@ -46,6 +55,7 @@ class TlsServerContext {
  private:
   Result<> use_certificate(std::string_view chain, std::string_view key);
   Result<> require_client_certificates(std::string_view authorities);
+  Result<> restrict_sessions(std::string_view chain, std::string_view authorities);
 
   std::shared_ptr<SSL_CTX> context_;
   std::set<AuthorityDigest> authorities_;

@@ -1,16 +1,20 @@
 """Server and client certificates: what `check-config` and a handshake refuse, resumption, and reloads."""
 
+import re
 import socket
 import ssl
+import subprocess
 import textwrap
 import time
 
 import pytest
 from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from support.certificates import issue_certificate, make_client_context
 from support.fleet import make_tenant
 from support.processes import run_memtide, wait_until
+from support.programs import upgrade_server
 from support.text_connection import TextConnection
 
 
@@ -53,6 +57,9 @@ def test_check_config_names_the_line_and_the_cause(fleet, tmp_path, authority, s
         (issue_certificate(tmp_path, "leaf", issuer=expired).get_tenant_keys(), "tls_certificate_file", "/CN=expired"),
         (issue_certificate(tmp_path, "new", valid_days=(1, 2)).get_tenant_keys(), "tls_certificate_file", "not valid"),
         (issue_certificate(tmp_path, "weak", rsa_bits=1024).get_tenant_keys(), "tls_certificate_file", "too small"),
+        (issue_certificate(tmp_path, "rare", curve=ec.SECP256K1()).get_tenant_keys(), "tls_certificate_file",
+         "no client can use"),
+        ({**valid, "tls_client_ca_file": "weak.pem"}, "tls_client_ca_file", '"/CN=weak" is weaker than RSA 2048'),
         ({**valid, "tls_certificate_file": "garbage"}, "tls_certificate_file", "no certificate found"),
         ({**valid, "tls_certificate_file": "truncated"}, "tls_certificate_file", "certificate 1 is malformed"),
         ({**valid, "tls_certificate_file": "absent"}, "tls_certificate_file", "No such file"),
@@ -97,6 +104,36 @@ def test_only_clients_of_the_trusted_authority_are_admitted(start_tls_server, tm
     assert not is_refused(server, make_client_context(authority, client, tls_version))
 
 
+def list_announced_authorities(server, client):
+    output = subprocess.run(["openssl", "s_client", "-connect", "%s:%d" % server.get_endpoint("carts"), "-cert",
+                             client.path, "-key", client.key_path], input="", capture_output=True, text=True).stdout
+    assert "Requested Signature Algorithms" in output, output
+    return re.findall(r"^CN ?= ?(.*)$", output, re.MULTILINE)
+
+
+def test_certificate_request_names_the_authorities(start_tls_server, tmp_path, authority):
+    """A client with several certificates selects one by its issuer."""
+    pinned = issue_certificate(tmp_path, "pinned", issuer=issue_certificate(tmp_path, "issuer", is_authority=True))
+    (tmp_path / "clients.pem").write_bytes(authority.path.read_bytes() + pinned.path.read_bytes())
+    server = start_tls_server(tls_client_ca_file="clients.pem")
+    assert list_announced_authorities(server, pinned) == ["authority", "issuer"]
+
+    # These names exceed what a CertificateRequest can hold.
+    long_named = issue_certificate(tmp_path, "n" * 64, is_authority=True)
+    (tmp_path / "clients.pem").write_bytes(long_named.path.read_bytes() * 900 + pinned.path.read_bytes())
+    server.apply_config()
+    assert list_announced_authorities(server, pinned) == []
+    assert not is_refused(server, make_client_context(authority, pinned))
+
+
+def test_session_resumes_after_an_upgrade(start_tls_server, tmp_path, authority, tls_version):
+    server = start_tls_server(tls_client_ca_file=str(authority.path))
+    context = make_client_context(authority, issue_certificate(tmp_path, "client", issuer=authority), tls_version)
+    session = open_connection(server, context).socket.session
+    upgrade_server(server)
+    assert open_connection(server, context, session).socket.session_reused
+
+
 def test_session_resumes_only_at_its_tenant(start_tls_server, server_certificate, client_context):
     server = start_tls_server()
     first = open_connection(server, client_context)
@@ -115,6 +152,17 @@ def test_session_does_not_outlast_its_client_certificate(start_tls_server, tmp_p
     expiry_time = time.time() + 10
     context = make_client_context(authority, client, tls_version)
     connection = open_connection(server, context)
+    time.sleep(max(expiry_time + 1.1 - time.time(), 0))
+    assert is_refused(server, context, connection.socket.session)
+
+
+def test_session_does_not_outlast_its_authority(start_tls_server, tmp_path, authority, tls_version):
+    server = start_tls_server(tls_client_ca_file=str(authority.path))
+    intermediate = issue_certificate(tmp_path, "issuer", authority, is_authority=True, valid_days=(-1, 10 / 86400))
+    expiry_time = time.time() + 10
+    context = make_client_context(authority, issue_certificate(tmp_path, "client", intermediate), tls_version)
+    connection = open_connection(server, context, open_connection(server, context).socket.session)
+    assert connection.socket.session_reused
     time.sleep(max(expiry_time + 1.1 - time.time(), 0))
     assert is_refused(server, context, connection.socket.session)
 

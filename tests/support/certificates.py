@@ -30,9 +30,10 @@ class Certificate:
 
 
 def issue_certificate(directory: Path, name: str, issuer: Certificate | None = None, is_authority: bool = False,
-                      valid_days: tuple[float, float] = (-1, 30), rsa_bits: int | None = None) -> Certificate:
+                      valid_days: tuple[float, float] = (-1, 30), rsa_bits: int | None = None,
+                      curve: ec.EllipticCurve = ec.SECP256R1()) -> Certificate:
     """`valid_days` are the start and the end of its validity, from now. It is for 127.0.0.1 and localhost."""
-    key: PrivateKey = rsa.generate_private_key(65537, rsa_bits) if rsa_bits else ec.generate_private_key(ec.SECP256R1())
+    key: PrivateKey = rsa.generate_private_key(65537, rsa_bits) if rsa_bits else ec.generate_private_key(curve)
     subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
     start, end = (datetime.now(timezone.utc) + timedelta(days=days) for days in valid_days)
     host_names = [x509.DNSName("localhost"), x509.IPAddress(ipaddress.ip_address("127.0.0.1"))]

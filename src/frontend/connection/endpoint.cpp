@@ -123,6 +123,8 @@ SavedEndpoint Endpoint::save_connections() const {
                       .recent_deletes = tenant_.recent_deletes.save_entries(),
                       .flush_time = tenant_.recent_deletes.get_flush_time(),
                       .start_time = tenant_.start_time};
+  if (const auto& context = listener_.get_policy()->get_tls_context())
+    saved.ticket_keys = context->get_ticket_keys();
   saved.connections.reserve(tenant_.count_open_connections());
   for (const auto& group : groups_) group->save_connections(saved.connections);
   return saved;
@@ -136,6 +138,8 @@ void Endpoint::restore_connections(const SavedEndpoint& saved) {
         std::ranges::max_element(saved.connections, {}, &SavedConnection::arrival_time)->arrival_time;
   set_held(true);
   allow_saved_writes();  // Nothing may execute yet.
+  if (const auto& context = listener_.get_policy()->get_tls_context())
+    context->set_ticket_keys(saved.ticket_keys);
   tenant_.start_time = saved.start_time.value_or(tenant_.start_time);
   tenant_.accepted_connections.add(saved.accepted_count);
   tenant_.recent_deletes.restore_entries(saved.recent_deletes);

@@ -202,7 +202,7 @@ struct SavedForwarder {
 struct SavedEndpoint {
   void visit_state(auto& visit) {
     visit(listeners, connections, accepted_count, recent_deletes, flush_time, start_time, has_passed_cutover,
-          warmer);
+          warmer, ticket_keys);
   }
 
   std::vector<SavedListener> listeners;
@@ -213,6 +213,7 @@ struct SavedEndpoint {
   std::optional<TimePoint> start_time;  // Of the tenant.
   bool has_passed_cutover = false;      // All that release 0.4.0 has of `warmer`.
   std::optional<SavedWarmer> warmer;    // See Warmer::save_state.
+  std::string ticket_keys;              // Of its TlsServerContext. Empty without one, and from release 0.4.0.
 };
 
 }  // namespace memtide
