@@ -11,7 +11,7 @@ def parse_arguments_in_namespace(parser: argparse.ArgumentParser, module: str) -
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if not arguments.isolated:
-        os.execvp("unshare", ["unshare", "--map-root-user", "--net", sys.executable, "-m", module, "--isolated",
-                              *sys.argv[1:]])
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", sys.executable, "-m", module,
+                              "--isolated", *sys.argv[1:]])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     return arguments
