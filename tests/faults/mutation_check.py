@@ -232,6 +232,30 @@ MUTATIONS = [
              "verdict->outcome == Outcome::kCommitted && restored", "!is_aborted && restored", ["move_test"]),
     Mutation("query after a lost verdict", "src/migration/move/move_destination.cpp",
              "if (!reception.is_prepared()) verdict", "if (!verdict) verdict", ["move_test"]),
+    Mutation("wait for a source with an earlier address", "src/server/placement/placement_manager.cpp",
+             "std::erase_if(members, std::not_fn(is_source));",
+             "if (std::ranges::any_of(control_.run_task([](const Context& context) {"
+             " return context.tracker.get_forgotten_members(); }), is_source)) return std::nullopt;"
+             " std::erase_if(members, std::not_fn(is_source));",
+             ["test_undecided_moves.py", "test_placement_campaign.py"]),
+    Mutation("abort for a forgotten source", "src/migration/move/move_destination.cpp",
+             "host_.has_departure(move.id) ? Outcome::kAbandoned : Outcome::kAborted", "Outcome::kAbandoned",
+             ["test_undecided_moves.py", "test_placement_campaign.py"]),
+    Mutation("reservation of a lost shard's port", "src/server/placement/placement_manager.cpp",
+             "directory_->find_reserved_ports(file_.node)", "{}", ["test_catch_up.py", "test_placement_campaign.py"]),
+    Mutation("end of an old address whose port is reassigned", "src/server/placement/directory_sync.cpp",
+             "    placement.old_address.reset();\n", "", ["test_catch_up.py", "test_placement_campaign.py"]),
+    Mutation("adoption of a location with another secret", "src/server/placement/placement_records.cpp",
+             "!location.supersedes(placement.location) ||",
+             "!location.supersedes(placement.location) ||"
+             " (!placement.secret.empty() && !location.is_signed_with(placement.secret)) ||",
+             ["test_catch_up.py", "test_placement_campaign.py"]),
+    Mutation("shard of an earlier host name", "src/server/placement/directory_sync.cpp",
+             "records.default_shards[table->name] = assignment.id.shard;", "std::ignore = records;",
+             ["test_catch_up.py", "test_placement_campaign.py"]),
+    Mutation("wait for a majority at the start", "src/server/placement/initial_placement.cpp",
+             "quorum.run_round(connector);", "quorum.run_round(connector) || initial.has_caught_up;",
+             ["test_catch_up.py", "test_placement_campaign.py"]),
 ]
 
 

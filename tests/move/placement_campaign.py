@@ -313,6 +313,7 @@ class Campaign:
         destination.server.start_without_seeds()
         time.sleep(VERDICT_SECONDS)
         self.check_homes()
+        assert destination.server.get_status()["moves"], "the destination has decided without its source"
         self.heal_fleet()
 
     def retire_source(self, tenant: str) -> None:
@@ -325,7 +326,9 @@ class Campaign:
             self.wait_for_seeds(name, *self.list_homes(name))
         source.server.stop()
         self.run_command(self.random.choice(self.list_running()), "forget", source.server.name)
+        arrival_count = destination.server.read_log().count("tenant_arrived")
         self.heal_fleet(source)
+        assert destination.server.read_log().count("tenant_arrived") == arrival_count, "an aborted move has arrived"
         self.restart_server(source, self.random.choice([None, {}]))
 
     def crash_source(self, tenant: str) -> None:
