@@ -1,6 +1,7 @@
 #include "migration/move/socket_channel.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
@@ -86,6 +87,25 @@ TEST(SocketChannelTest, AReplayedOrReflectedFrameEndsTheConnection) {
   EXPECT_FALSE(destination.channel->send_frame({MoveFrameType::kAcceptance}, get_deadline()));
   source.deliver_bytes(first);
   EXPECT_THAT(source.channel->receive_frame(get_deadline()).error(), HasSubstr("fails authentication"));
+}
+
+TEST(SocketChannelTest, TheKernelPacesATcpConnection) {
+  const UniqueDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  ASSERT_EQ(bind(listener.get(), generic_address, size), 0);
+  ASSERT_EQ(listen(listener.get(), 1), 0);
+  ASSERT_EQ(getsockname(listener.get(), generic_address, &size), 0);
+  const int descriptor = socket(AF_INET, SOCK_STREAM, 0);
+  const UniqueDescriptor stop_event(eventfd(0, 0));
+  SocketChannel channel(UniqueDescriptor(descriptor), {}, stop_event.get());
+  ASSERT_EQ(connect(descriptor, generic_address, size), 0);
+  ASSERT_TRUE(channel.send_frame({MoveFrameType::kChanges, "short"}, get_deadline()));
+  uint64_t bytes_per_second = 0;
+  size = sizeof(bytes_per_second);
+  ASSERT_EQ(getsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_second, &size), 0);
+  EXPECT_EQ(bytes_per_second, CopyPacer().get_bytes_per_second());
 }
 
 TEST(SocketChannelTest, ADeadlineOrAStopEndsAWait) {

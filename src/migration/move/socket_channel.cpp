@@ -1,5 +1,7 @@
 #include "migration/move/socket_channel.h"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -47,6 +49,7 @@ Result<> SocketChannel::send_frame(MoveFrame frame, TimePoint deadline) {
 }
 
 Result<MoveFrame> SocketChannel::receive_frame(TimePoint deadline) {
+  pacer_.record_idle_period();
   std::array<char, kHeaderBytes> header{};
   if (!transfer_bytes(POLLIN, header, deadline)) return tl::unexpected(error_);
   const uint32_t payload_bytes =
@@ -72,10 +75,13 @@ Result<MoveFrame> SocketChannel::receive_frame(TimePoint deadline) {
 bool SocketChannel::transfer_bytes(short event, std::span<char> bytes, TimePoint deadline) {
   while (error_.empty() && !bytes.empty()) {
     std::array<pollfd, 2> descriptors{{{socket_.get(), event, 0}, {stop_descriptor_, POLLIN, 0}}};
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    if (event == POLLOUT) update_pacing_rate();
+    const TimePoint wake_time = event == POLLOUT ? std::min(deadline, next_pacing_time_) : deadline;
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(wake_time - Clock::now());
     const int ready_count = poll(descriptors.data(), descriptors.size(),
                                  static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, INT32_MAX)));
     if (descriptors[1].revents != 0) return set_error("this server is stopping");
+    if (ready_count == 0 && wake_time < deadline) continue;
     if (ready_count == 0) return set_error("timed out");
     const ssize_t byte_count =
         event == POLLIN ? recv(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)
@@ -85,6 +91,18 @@ bool SocketChannel::transfer_bytes(short event, std::span<char> bytes, TimePoint
     bytes = bytes.subspan(std::max<ssize_t>(byte_count, 0));
   }
   return error_.empty();
+}
+
+void SocketChannel::update_pacing_rate() {
+  const TimePoint now = Clock::now();
+  if (now < next_pacing_time_) return;
+  next_pacing_time_ = now + CopyPacer::kSampleInterval;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
+  pacer_.record_sample({now, info.tcpi_bytes_acked, std::chrono::microseconds(info.tcpi_rtt)});
+  const uint64_t rate = pacer_.get_bytes_per_second();
+  setsockopt(socket_.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof(rate));
 }
 
 bool SocketChannel::set_error(std::string error) {

@@ -6,7 +6,7 @@
 // type, so a frame that was altered, replayed or reordered fails. OpenSSL's own records would take a second
 // copy of each byte, and a slower cipher.
 //
-// Not thread-safe.
+// The kernel sends at the rate of a CopyPacer. Not thread-safe.
 #pragma once
 
 #include <memory>
@@ -16,6 +16,7 @@
 
 #include "base/system/unique_descriptor.h"
 #include "crypto/aes_gcm.h"
+#include "migration/move/copy_pacer.h"
 #include "migration/move/move_protocol.h"
 
 namespace memtide {
@@ -51,12 +52,15 @@ class SocketChannel final : public MoveChannel {
   // These return false after an error. `event` is POLLOUT to send `bytes`, or POLLIN to fill them.
   bool transfer_bytes(short event, std::span<char> bytes, TimePoint deadline);
   bool set_error(std::string error);
+  void update_pacing_rate();
 
   UniqueDescriptor socket_;  // Closed at the first error, so that the peer learns of it.
   const int stop_descriptor_;
   const Incarnation peer_incarnation_;
   Direction sending_;
   Direction receiving_;
+  CopyPacer pacer_;
+  TimePoint next_pacing_time_;
   std::string error_;
 };
 
