@@ -16,6 +16,7 @@
 #include "base/units.h"
 #include "config/resource_limits.h"
 #include "migration/handover/program.h"
+#include "serialization/parallel_tasks.h"
 #include "server/server.h"
 
 namespace memtide {
@@ -24,18 +25,9 @@ namespace {
 constexpr int kExitFailure = 1;
 constexpr int kExitInvalidConfig = 2;
 constexpr size_t kLimitedStackBytes = 2 * kMiB;
+constexpr size_t kLimitedStateThreadCount = 8;
 constexpr timespec kSaveInterval{.tv_sec = 1};
 constexpr timespec kDrainPollInterval{.tv_nsec = 20'000'000};
-
-// Each further arena of malloc reserves 64 MiB, and by default each thread's stack takes `ulimit -s`.
-void conserve_address_space() {
-  mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
-  pthread_attr_t attributes;
-  pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kLimitedStackBytes);
-  pthread_setattr_default_np(&attributes);
-  pthread_attr_destroy(&attributes);
-}
 
 // Otherwise the arena or a client's socket could get the number of stderr, and with it the log.
 bool open_closed_standard_descriptors() {
@@ -140,6 +132,18 @@ int run_upgraded_server(UniqueDescriptor file, const std::filesystem::path& conf
 
 }  // namespace
 
+// Each further arena of malloc reserves 64 MiB, and by default each thread's stack takes `ulimit -s`.
+void conserve_address_space() {
+  if (read_memory_limits().address_space_bytes == UINT64_MAX) return;
+  limit_state_threads(kLimitedStateThreadCount);
+  mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kLimitedStackBytes);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
+
 int run_server(const std::filesystem::path& config_path) {
   if (!open_closed_standard_descriptors())
     return report_failure("stdin, stdout or stderr is closed, and /dev/null cannot be opened", kExitFailure);
@@ -147,7 +151,7 @@ int run_server(const std::filesystem::path& config_path) {
   // The write fails instead.
   for (const int signal_number : {SIGPIPE, SIGXFSZ}) static_cast<void>(std::signal(signal_number, SIG_IGN));
   raise_descriptor_limit();
-  if (read_memory_limits().address_space_bytes != UINT64_MAX) conserve_address_space();
+  conserve_address_space();
   std::optional<UniqueDescriptor> file = take_handover_file();
   return file ? run_upgraded_server(std::move(*file), config_path, signals)
               : run_new_server(config_path, signals);

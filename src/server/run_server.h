@@ -11,4 +11,7 @@ namespace memtide {
 // start. Call it on the main thread, before any other thread exists.
 int run_server(const std::filesystem::path& config_path);
 
+// Under `ulimit -v` or `ulimit -d`, bounds what threads reserve. Call it before any other thread exists.
+void conserve_address_space();
+
 }  // namespace memtide

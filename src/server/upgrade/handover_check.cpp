@@ -8,6 +8,7 @@
 #include "market/auction/market_policy.h"
 #include "migration/handover/validator_process.h"
 #include "server/control_loop.h"
+#include "server/run_server.h"
 #include "server/upgrade/handover_config.h"
 
 namespace memtide {
@@ -80,6 +81,7 @@ class InertHost final : public ControlPlane::Host, private PageTransfer {
 }  // namespace
 
 void run_handover_check(const std::filesystem::path& config_path) {
+  conserve_address_space();
   set_log_level("error");
   // If both processes do not fit the memory limit, the kernel must end this one, and not the larger.
   std::ignore = write_file("/proc/self/oom_score_adj", "1000");

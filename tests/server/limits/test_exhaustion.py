@@ -129,3 +129,15 @@ def test_many_tenants_leave_address_space_for_their_buffers(fleet):
     server.command_prefix = ["prlimit", f"--as={limit_bytes}"]
     fleet.start()
     assert limit_bytes - server.get_resident_bytes("VmSize") > 20 * 4 * MIB
+
+
+def test_many_tenants_are_upgraded_within_the_address_space(fleet):
+    names = [f"shop{index}" for index in range(8)]
+    server = fleet.add_server("a", *[make_tenant(name, "8MiB", max_buffered="4MiB") for name in names])
+    server.command_prefix = ["prlimit", f"--as={512 * MIB}"]
+    fleet.start()
+    for name in names:
+        assert server.connect(name).set("key", name)
+    for _ in range(3):
+        server.run_command("upgrade")
+    assert [server.connect(name).get("key").decode() for name in names] == names
