@@ -177,6 +177,24 @@ TEST(JobPlannerTest, UnavailableSlotsNeverRemoveAJobThatKeepsAllItems) {
   EXPECT_GT(compaction_count, 1000);
 }
 
+TEST(JobPlannerTest, MovesLeaveTheLinkToUploadsWhileLocalSlotsRunOut) {
+  SpaceSnapshot snapshot = make_full_borrower();
+  snapshot.remote.free_slot_count = 500;
+  snapshot.remote.releasing_slot_count = 200;
+  snapshot.optional_count = 60;
+  snapshot.staged_count = 4;
+  snapshot.clean_count = 40;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kMove);
+  snapshot.clean_count = 20;
+  EXPECT_EQ(plan_next_job(snapshot).kind, JobKind::kUpload);
+  // Writes that outrun the link must not stall a recall.
+  for (bool SpaceSnapshot::* flag : {&SpaceSnapshot::is_writer_waiting, &SpaceSnapshot::is_evicting}) {
+    SpaceSnapshot overloaded = snapshot;
+    overloaded.*flag = true;
+    EXPECT_EQ(plan_next_job(overloaded).kind, JobKind::kMove);
+  }
+}
+
 // Nothing is in progress, and every transfer is refused.
 TEST(JobPlannerTest, AWriterThatMayNotWaitAlwaysGetsAJobThatFreesALocalSlot) {
   std::mt19937 random(1);

@@ -124,5 +124,19 @@ TEST(TenantLossesTest, CountsRecallsAtReplacementsAndNotAtUnrelatedLenders) {
   EXPECT_EQ(count_tenant_losses(before, after, "shop", "drained").get_total(), 111);
 }
 
+TEST(TenantLossesTest, CountsEvictionsThatBeginBesideFreePages) {
+  const auto count_losses = [](double earlier_rate, uint32_t free_pages) {
+    json before{{"tenants", json::array({{{"name", "shop"}, {"evicted_items", 5}}})},
+                {"losses", json::array()}};
+    json after = before;
+    before["tenants"][0]["evictions_per_second"] = earlier_rate;
+    after["tenants"][0].update({{"evicted_items", 105}, {"free_pages", free_pages}});
+    return count_tenant_losses(before, after, "shop", "drained").evicted_count;
+  };
+  EXPECT_EQ(count_losses(0, 10), 100);
+  EXPECT_EQ(count_losses(0, 0), 0);
+  EXPECT_EQ(count_losses(1, 10), 0);
+}
+
 }  // namespace
 }  // namespace memtide

@@ -65,10 +65,18 @@ class Planner {
     if (remote_.free_slot_count <= snapshot_.output_reserve_count) return {};
     const bool can_upload = snapshot_.staged_count > 0 && can_start(JobKind::kUpload);
     if (count_unmoved_slots() > 0 && remote_.move_count < (can_upload ? 1 : snapshot_.max_staged_count) &&
-        can_start(JobKind::kMove)) {
+        !needs_link_for_uploads() && can_start(JobKind::kMove)) {
       return {JobKind::kMove};
     }
     return plan_if(can_upload, JobKind::kUpload);
+  }
+
+  // Beside moves, uploads get half of the link, so writes that it could carry would use up the local slots.
+  // Writes that outrun all of it end up waiting or evicting, and the moves then continue.
+  bool needs_link_for_uploads() const {
+    return count_spare_slots() < std::min(snapshot_.optional_count / 2, snapshot_.max_staged_count) &&
+           count_pipelined_segments() > 0 && snapshot_.release_count == 0 && !snapshot_.is_writer_waiting &&
+           !snapshot_.is_evicting;
   }
 
   // For a writer or an owner that may not wait, the tenant evicts what a cache of its local size would.

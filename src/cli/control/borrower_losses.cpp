@@ -20,14 +20,6 @@ using nlohmann::json;
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
 
-const json* find_tenant(const json& status, const json& name) {
-  if (!status.is_object()) return nullptr;
-  for (const json& tenant : status.at("tenants")) {
-    if (tenant.at("name") == name) return &tenant;
-  }
-  return nullptr;
-}
-
 // The idle pages that the borrowers of `lender` could take at the server with `status`.
 uint64_t count_idle_pages(const json& status, const json& lender) {
   uint64_t idle_pages = 0;
@@ -99,11 +91,30 @@ uint64_t sum_losses(const json& status, const json& tenant_name, const char* key
 
 }  // namespace
 
+const json* find_tenant_status(const json& status, const json& name) {
+  if (!status.is_object()) return nullptr;
+  for (const json& tenant : status.at("tenants")) {
+    if (tenant.at("name") == name) return &tenant;
+  }
+  return nullptr;
+}
+
+bool has_started_evicting_early(const json& before, const json& after) {
+  return before.value("evictions_per_second", 0.0) == 0 && after.value("free_pages", uint64_t{0}) > 0;
+}
+
+LostItems& LostItems::operator+=(const LostItems& other) {
+  recalled_count += other.recalled_count;
+  evicted_count += other.evicted_count;
+  lender_lost_count += other.lender_lost_count;
+  return *this;
+}
+
 std::string LostItems::describe_causes() const {
   std::vector<std::string> causes;
   for (const auto& [count, cause] :
        {std::pair(recalled_count, "in pages that were taken back before their items had moved"),
-        std::pair(evicted_count, "evicted because no other memory was found"),
+        std::pair(evicted_count, "evicted because no other memory was reached in time"),
         std::pair(lender_lost_count, "at a lender that failed")}) {
     if (count > 0 && count == get_total()) return fmt::format("{} items ({})", count, cause);
     if (count > 0) causes.push_back(fmt::format("{} {}", count, cause));
@@ -113,8 +124,8 @@ std::string LostItems::describe_causes() const {
 
 LostItems count_tenant_losses(const json& before, const json& after, const json& tenant_name,
                               const json& lender_incarnation) {
-  const json* old_tenant = find_tenant(before, tenant_name);
-  const json* new_tenant = find_tenant(after, tenant_name);
+  const json* old_tenant = find_tenant_status(before, tenant_name);
+  const json* new_tenant = find_tenant_status(after, tenant_name);
   if (old_tenant == nullptr || new_tenant == nullptr) return {};
   const auto get_increase = [&](const char* key, bool includes_all_lenders) {
     const auto includes_lender = [&](const json& lender) {
@@ -126,11 +137,13 @@ LostItems count_tenant_losses(const json& before, const json& after, const json&
     return subtract_saturating(sum_losses(after, tenant_name, key, includes_lender),
                                sum_losses(before, tenant_name, key, includes_lender));
   };
-  // A tenant evicts for other reasons too, so evictions count only if it has found no replacement.
+  // A full tenant evicts in any case, so its evictions count only if it has found no replacement.
+  const bool counts_evictions =
+      get_increase("unreplaced_pages", false) > 0 || has_started_evicting_early(*old_tenant, *new_tenant);
   const auto evicted_count =
       subtract_saturating<uint64_t>(new_tenant->at("evicted_items"), old_tenant->at("evicted_items"));
   return {.recalled_count = get_increase("recalled_items", false),
-          .evicted_count = get_increase("unreplaced_pages", false) > 0 ? evicted_count : 0,
+          .evicted_count = counts_evictions ? evicted_count : 0,
           .lender_lost_count = get_increase("lender_lost_items", true)};
 }
 
@@ -155,7 +168,7 @@ DrainForecast forecast_drain(const FleetStatus& fleet, const json& lender) {
     const auto borrower = std::ranges::find(fleet.servers, lease.at("node").get<std::string>(),
                                             [](const RunningServer& server) { return server.node.name; });
     const json* tenant =
-        borrower == fleet.servers.end() ? nullptr : find_tenant(borrower->status, lease.at("tenant"));
+        borrower == fleet.servers.end() ? nullptr : find_tenant_status(borrower->status, lease.at("tenant"));
     const uint64_t free_pages = tenant == nullptr ? 0 : tenant->value("free_pages", uint64_t{0});
     const uint64_t page_count = lease.at("page_count");
     forecast.needed_bytes += page_count * page_bytes;
@@ -201,11 +214,8 @@ LostItems BorrowerLosses::count_lost_items() {
   for (size_t index = 0; index < borrowers_.size(); ++index) {
     for (const json& lease : leases_) {
       if (lease.at("node") != borrowers_[index].name) continue;
-      const LostItems items = count_tenant_losses(initial_statuses_[index], statuses[index],
-                                                  lease.at("tenant"), lender_incarnation_);
-      total.recalled_count += items.recalled_count;
-      total.evicted_count += items.evicted_count;
-      total.lender_lost_count += items.lender_lost_count;
+      total += count_tenant_losses(initial_statuses_[index], statuses[index], lease.at("tenant"),
+                                   lender_incarnation_);
     }
   }
   return total;

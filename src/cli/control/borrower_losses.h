@@ -22,13 +22,20 @@ DrainForecast forecast_drain(const FleetStatus& fleet, const nlohmann::json& len
 // Lost items by their cause.
 struct LostItems {
   uint64_t get_total() const { return recalled_count + evicted_count + lender_lost_count; }
+  LostItems& operator+=(const LostItems& other);
   // Such as "120 items (100 were in pages taken back before they could move, 20 were ...)".
   std::string describe_causes() const;
 
   uint64_t recalled_count = 0;     // In pages that the lender or a replacement has fenced.
-  uint64_t evicted_count = 0;      // By the tenants that have vacated pages without a replacement.
+  uint64_t evicted_count = 0;      // For lack of a replacement, or beside free pages.
   uint64_t lender_lost_count = 0;  // With a lease that has ended, at any lender.
 };
+
+// The entry of a tenant in a server's /v1/status, or null.
+const nlohmann::json* find_tenant_status(const nlohmann::json& status, const nlohmann::json& name);
+
+// True if any evictions between two such entries began after the first, and not because the tenant is full.
+bool has_started_evicting_early(const nlohmann::json& before, const nlohmann::json& after);
 
 // The items that `tenant_name` has lost between two /v1/status of its server, with a recall by the server
 // that has `lender_incarnation`. Another lender's recalls count only if its lease is new or has grown, since

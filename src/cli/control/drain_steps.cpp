@@ -33,6 +33,11 @@ int wait_until_drained(const ClientOptions& client, const NodeIdentity& server, 
 
 std::string record_losses(BorrowerLosses& losses, json& result) {
   const LostItems items = losses.count_lost_items();
+  return record_lost_items(items, losses.is_complete(), "its borrowers", result);
+}
+
+std::string record_lost_items(const LostItems& items, bool is_complete, std::string_view subject,
+                              json& result) {
   result["lost_items"] = items.get_total();
   if (items.get_total() > 0) {
     result["lost_items_by_cause"] = {{"recalled", items.recalled_count},
@@ -40,9 +45,9 @@ std::string record_losses(BorrowerLosses& losses, json& result) {
                                      {"lender_lost", items.lender_lost_count}};
   }
   const std::string amount = items.get_total() > 0 ? items.describe_causes() : "0 items";
-  if (losses.is_complete()) return items.get_total() == 0 ? "" : ", and its borrowers lost " + amount;
+  if (is_complete) return items.get_total() == 0 ? "" : fmt::format(", and {} lost {}", subject, amount);
   result["is_loss_count_incomplete"] = true;
-  return ", and the borrowers that report their losses lost " + amount;
+  return fmt::format(", and {} that report their losses lost {}", subject, amount);
 }
 
 std::string format_page_field(const json& document, const char* key) {
