@@ -116,6 +116,62 @@ TEST_F(LeaseTransferTest, ALenderOfProtocolVersion1PreventsTheTransferUntilItsUp
   }
 }
 
+TEST_F(LeaseTransferTest, ADestinationLearnsWhichLenderItCannotReach) {
+  const std::vector<NodeIdentity> lenders = fleet.get_process(kSource)->get_tracker().list_lenders(kFirst);
+  ASSERT_EQ(lenders.size(), 2);
+  const TimePoint start_time = fleet.get_process(kDestination)->get_local_time();
+  const auto find_silent_lender = [&] {
+    const NodeIdentity* silent = nullptr;
+    for (int count = 0; count < 2; ++count) {
+      run_for(10ms);
+      run_step(kDestination, [&](Tracker& tracker, TimePoint now) {
+        silent = tracker.poll_lenders(lenders, start_time, now);
+      });
+    }
+    return silent != nullptr ? silent->incarnation : 0;
+  };
+  bool is_cut = true;
+  filter_control = [&](const wire::Control& message) {
+    return !is_cut || message.lender() != get_incarnation(kLender) ||
+           message.borrower() != get_incarnation(kDestination);
+  };
+  EXPECT_EQ(find_silent_lender(), get_incarnation(kLender));
+  for (int count = 0; count < 10; ++count, run_for(1s)) EXPECT_NE(find_silent_lender(), 0);
+  is_cut = false;
+  run_for(500ms);
+  EXPECT_EQ(find_silent_lender(), 0);
+  filter_control = [](const wire::Control&) { return true; };
+  move_tenant();
+  EXPECT_EQ(count_pages(), kPageCount);
+  expect_exact_ownership();
+}
+
+// The first tenant of the lender leaves, and the second one has no page to spare.
+TEST_F(LeaseTransferTest, TheBorrowersOfADepartedTenantHaveTheNoticeOfADrainUntilAReloadNeedsMemory) {
+  run_step(kLender, [&](Tracker& tracker, TimePoint now) {
+    tracker.authorize_lease_transfer(kFirst, get_incarnation(kDestination), now);
+    fleet.get_process(kLender)->commit_move(kFirst);
+  });
+  reload_server(kLender, [](TrackerSettings& settings) { settings.tenants.erase(settings.tenants.begin()); });
+  run_for(20s);
+  EXPECT_EQ(get_cache(kSource).get_remote_page_count(), kPageCount);
+  EXPECT_TRUE(get_status(kLender).is_reloading);
+  reload_server(kLender, [](TrackerSettings& settings) { settings.tenants.at(0).size_pages = kFloorPages; });
+  run_for(10s);
+  EXPECT_EQ(get_status(kLender).total_pages, kFloorPages);
+  expect_exact_ownership();
+}
+
+TEST_F(LeaseTransferTest, TheNeighborsPagesOfAnArrivedTenantHaveTheNoticeOfADrain) {
+  move_tenant();
+  reload_server(kDestination,
+                [](TrackerSettings& settings) { settings.tenants.at(1).size_pages = kFloorPages; });
+  run_for(kDrainStallTimeout - 1s);
+  EXPECT_EQ(get_cache(kDestination, kSecond).get_local_page_count(), kSizePages);
+  run_for(2s);
+  EXPECT_EQ(get_cache(kDestination, kSecond).get_local_page_count(), kFloorPages);
+}
+
 TEST_F(LeaseTransferTest, RepeatedClaimsAndLostAnswersChangeNothing) {
   int loss_count = 3;
   filter_control = [&](const wire::Control& message) {

@@ -1,6 +1,7 @@
 """What a move does with a tenant's local and borrowed memory, under checked load and with faults."""
 
 import json
+import signal
 import subprocess
 import time
 
@@ -66,18 +67,30 @@ def test_borrowed_pages_and_the_reservation_stay_through_moves_also_to_the_lende
     fleet.wait_until_exact()
 
 
-@pytest.mark.xfail(strict=False, reason="the destination waits a quarter of lease_term for a lender")
-def test_move_keeps_the_pages_of_a_lender_that_pauses_for_less_than_a_lease_term(fleet):
-    first = add_server(fleet, "first", make_tenant("shop", "8MiB"))
-    second = add_server(fleet, "second")
-    lender = add_server(fleet, "lender", make_tenant("archive", "32MiB"))
+def start_with_one_lender(fleet):
+    """Returns the source, the destination and the lender, and the pages that "shop" has borrowed."""
+    servers = [fleet.add_server(name, *tenants, trading={"lease_term": "10s"}) for name, tenants in [
+        ("first", [make_tenant("shop", "8MiB")]), ("second", []), ("lender", [make_tenant("archive", "32MiB")])]]
     fleet.start()
-    first.post_reservation("shop", "16MiB", "1h")
-    pages = wait_until(lambda: list_borrowed_pages(first), "remote pages")
-    lender.pause()  # `memtide move` would wait for its status.
-    headers = {"Memtide-Nonce": first.get_json("/v1/nonce")["nonce"], "Content-Type": "application/json"}
-    status, _ = first.send_request("/v1/move", "POST", json.dumps({"tenant": "shop", "to": "second"}), headers)
+    servers[0].post_reservation("shop", "16MiB", "1h")
+    return *servers, wait_until(lambda: list_borrowed_pages(servers[0]), "remote pages")
+
+
+def post_move(source, destination):
+    """Unlike `memtide move`, needs no other server's status."""
+    headers = {"Memtide-Nonce": source.get_json("/v1/nonce")["nonce"], "Content-Type": "application/json"}
+    return source.send_request("/v1/move", "POST", json.dumps({"tenant": "shop", "to": destination.name}), headers)
+
+
+def test_move_keeps_the_pages_of_a_lender_that_pauses_for_less_than_a_lease_term(fleet):
+    first, second, lender, pages = start_with_one_lender(fleet)
+    lender.pause()
+    status, response = post_move(first, second)
+    lender.send_signal(signal.SIGCONT)
     assert list_borrowed_pages(second if status == 200 else first) >= pages
+    assert status == 400 and "has not answered" in response
+    move_tenant("shop", first, second)
+    assert list_borrowed_pages(second) >= pages
 
 
 def test_times_keep_their_meaning_on_a_server_with_another_uptime(fleet):

@@ -584,6 +584,12 @@ void BorrowerSession::claim_pages(TenantId tenant, const wire::TransferTicket& t
   heartbeat_time_ = context_.now;
 }
 
+bool BorrowerSession::poll_renewal(TimePoint time) {
+  polled_time_ = std::max(polled_time_, time);
+  if (last_send_time_ < time) expedite_heartbeat();
+  return renewed_send_time_ >= time;
+}
+
 bool BorrowerSession::has_open_claim(TenantId tenant) const {
   const auto claim = claims_.find(tenant);
   return claim != claims_.end() && !claim->second.is_answered;
@@ -761,7 +767,8 @@ TimePoint BorrowerSession::get_next_deadline() const {
 
 bool BorrowerSession::is_unused() const {
   return holdings_.empty() && requests_.empty() && replicas_.empty() && replica_requests_.empty() &&
-         transit_pages_.empty() && claims_.empty() && context_.now >= heartbeat_time_;
+         transit_pages_.empty() && claims_.empty() && renewed_send_time_ >= polled_time_ &&
+         context_.now >= heartbeat_time_;
 }
 
 wire::Control BorrowerSession::make_message() const {

@@ -120,6 +120,9 @@ class BorrowerSession {
   // Returns the tenant's pages in transit to the lender, and discards its claim.
   void return_transit_pages(TenantId tenant);
   void expedite_heartbeat() { heartbeat_time_ = context_.now; }
+  // True if the lender has answered a heartbeat that was sent at `time` or later. Otherwise the session lasts
+  // until it has, or expires.
+  bool poll_renewal(TimePoint time);
   // While the lender is unreachable, all pages count as noticed.
   void set_reachable(bool is_reachable);
   // Notices start their evacuation in time for the higher of the last two samples.
@@ -245,7 +248,8 @@ class BorrowerSession {
   // The pages of moving tenants. They are leased to this server, but no cache uses them. None is empty.
   std::map<TenantId, Holding> transit_pages_;
   std::map<TenantId, Claim> claims_;
-  uint32_t lender_version_ = 0;  // Of the tracker protocol, from the latest renewal.
+  uint32_t lender_version_ = 0;               // Of the tracker protocol, from the latest renewal.
+  TimePoint polled_time_ = TimePoint::min();  // The latest argument of poll_renewal.
 };
 
 }  // namespace memtide

@@ -15,6 +15,23 @@ Result<> LeaseTransfers::check_transfer(TenantId tenant) const {
   return {};
 }
 
+std::vector<NodeIdentity> LeaseTransfers::list_lenders(TenantId tenant) const {
+  std::vector<NodeIdentity> lenders;
+  for (const auto& [lender, session] : borrowing_.get_sessions()) {
+    if (session.has_pages(tenant)) lenders.push_back(session.get_lender());
+  }
+  return lenders;
+}
+
+const NodeIdentity* LeaseTransfers::poll_lenders(std::span<const NodeIdentity> lenders,
+                                                 TimePoint start_time) {
+  const NodeIdentity* silent = nullptr;
+  for (const NodeIdentity& lender : lenders) {
+    if (!borrowing_.open_session(lender).poll_renewal(start_time)) silent = &lender;
+  }
+  return silent;
+}
+
 void LeaseTransfers::authorize_transfer(TenantId tenant, Incarnation destination) {
   if (commit_deadlines_.contains(tenant)) return;
   wire::TransferAuthorization& authorization = context_.transfer_authorizations[tenant];
@@ -57,6 +74,7 @@ Result<> LeaseTransfers::claim_leases(TenantId tenant, std::string_view ticket_b
     return make_error("the leases of tenant {} are already in transit", tenant);
   borrowing_.remove_tenant(tenant);
   claimed_tokens_[tenant] = authorization.token();
+  has_arrival_ = true;
   claim_deadlines_[tenant] = context_.now + timeout;
   for (const wire::TransferTicket::Lease& lease : ticket->leases()) {
     // A lender in another zone, or with another page size, refuses the claim.
@@ -69,6 +87,12 @@ Result<> LeaseTransfers::claim_leases(TenantId tenant, std::string_view ticket_b
     borrowing_.open_session(lender).claim_pages(tenant, *ticket, lease);
   }
   return {};
+}
+
+bool LeaseTransfers::take_move_completion(std::span<const TenantId> removed_tenants) {
+  return std::exchange(has_arrival_, false) || std::ranges::any_of(removed_tenants, [&](TenantId tenant) {
+           return commit_deadlines_.contains(tenant);
+         });
 }
 
 void LeaseTransfers::remove_tenant(TenantId tenant) {

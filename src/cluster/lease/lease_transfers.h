@@ -8,8 +8,10 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cluster/lease/borrowing.h"
 
@@ -19,12 +21,16 @@ class LeaseTransfers {
  public:
   LeaseTransfers(TrackerContext& context, Borrowing& borrowing) : context_(context), borrowing_(borrowing) {}
 
-  // These five are the Tracker methods of similar names.
+  // These seven are the Tracker methods of similar names.
   Result<> check_transfer(TenantId tenant) const;
+  std::vector<NodeIdentity> list_lenders(TenantId tenant) const;
+  const NodeIdentity* poll_lenders(std::span<const NodeIdentity> lenders, TimePoint start_time);
   void authorize_transfer(TenantId tenant, Incarnation destination);
   void cancel_transfer(TenantId tenant);
   std::string commit_transfer(TenantId tenant);
   Result<> claim_leases(TenantId tenant, std::string_view ticket_bytes, Duration timeout);
+  // True if the next settings, which remove `removed_tenants`, complete a departure or an arrival.
+  bool take_move_completion(std::span<const TenantId> removed_tenants);
   // A committed transfer continues.
   void remove_tenant(TenantId tenant);
   // Finishes the claims that are answered or overdue, and the commits that have expired.
@@ -42,6 +48,7 @@ class LeaseTransfers {
   std::map<TenantId, TimePoint> commit_deadlines_;
   std::map<TenantId, TimePoint> claim_deadlines_;
   std::map<TenantId, uint64_t> claimed_tokens_;
+  bool has_arrival_ = false;  // Since the last take_move_completion.
 };
 
 }  // namespace memtide

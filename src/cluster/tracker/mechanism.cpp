@@ -110,10 +110,11 @@ void Mechanism::reclaim_required_pages() {
     lending.recall_any_pages(kUnlimitedPages, choose_reload_notice(lent_pages), {.text = "reload"});
   }
   uint32_t shortfall = pool.get_shortfall();
-  shortfall = shortfall > 0
-                  ? subtract_saturating(shortfall, lending.get_pending_recall_page_count(
-                                                       context.now + context.get_max_reload_notice()))
-                  : 0;
+  if (shortfall == 0) return;
+  const bool can_wait =
+      is_shrinking_for_move && pool.get_required_page_count() == pool.get_surplus_page_count();
+  const Duration max_notice = can_wait ? kDrainStallTimeout : context.get_max_reload_notice();
+  shortfall = subtract_saturating(shortfall, lending.get_pending_recall_page_count(context.now + max_notice));
   if (shortfall == 0) {
     return;
   }
@@ -122,7 +123,7 @@ void Mechanism::reclaim_required_pages() {
   for (const auto& [donor, page_count] : idle.donations) {
     shortfall -= pool.release_pages(donor, std::min(shortfall, page_count), {});
   }
-  const Duration notice = choose_reload_notice(shortfall);
+  const Duration notice = can_wait ? max_notice : choose_reload_notice(shortfall);
   for (const RequestAnswer::Preemption& preemption : idle.preemptions) {
     shortfall -= lending.recall_pages(preemption.lease, std::min(shortfall, preemption.page_count), {},
                                       notice, {.text = "reload"});

@@ -78,7 +78,7 @@ struct Mechanism : Market {
 
   // Without the policy.
   void visit_state(auto& visit) {
-    visit(context, pool, lending, borrowing, gossip, is_supply_stale, transfers);
+    visit(context, pool, lending, borrowing, gossip, is_supply_stale, transfers, is_shrinking_for_move);
   }
 
   TrackerContext context;
@@ -89,6 +89,8 @@ struct Mechanism : Market {
   LeaseTransfers transfers{context, borrowing};
   Gossip gossip;
   bool is_supply_stale = true;
+  // Only moves have caused the pool's surplus, if any. Nobody waits for it, so it gets the notice of a drain.
+  bool is_shrinking_for_move = false;
   ReplicaLister replica_lister;
 };
 

@@ -100,7 +100,9 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
     return validity;
   }
   parts.begin_step(now);
-  for (const TenantId tenant : parts.pool.find_removed_tenants(settings)) {
+  const std::vector<TenantId> removed_tenants = parts.pool.find_removed_tenants(settings);
+  const bool completes_move = parts.transfers.take_move_completion(removed_tenants);
+  for (const TenantId tenant : removed_tenants) {
     parts.borrowing.remove_tenant(tenant);
     parts.transfers.remove_tenant(tenant);
     if (parts.pool.find_tenant(tenant)->replica_pages > 0)
@@ -113,8 +115,13 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
   parts.pool.apply_settings(settings);
   parts.gossip.apply_settings(settings);
   parts.borrowing.notice_excess_pages();
-  // The step gives new notices for what an earlier reload still needs.
-  if (parts.pool.get_required_page_count() < old_required_pages || settings.mode != old_mode) {
+  const uint32_t required_pages = parts.pool.get_required_page_count();
+  const bool was_shrinking_for_move = parts.is_shrinking_for_move;
+  if (required_pages > old_required_pages)
+    parts.is_shrinking_for_move = completes_move && (old_required_pages == 0 || was_shrinking_for_move);
+  // The step gives new notices for what an earlier reload or a move still needs.
+  if (required_pages < old_required_pages || settings.mode != old_mode ||
+      (was_shrinking_for_move && !parts.is_shrinking_for_move)) {
     parts.pool.cancel_reload_notices();
     parts.lending.cancel_reload_notices();
   }
@@ -268,6 +275,18 @@ void Tracker::on_tenant_stopped(TenantId tenant, TimePoint now) {
 
 Result<> Tracker::check_lease_transfer(TenantId tenant) const {
   return parts_->transfers.check_transfer(tenant);
+}
+
+std::vector<NodeIdentity> Tracker::list_lenders(TenantId tenant) const {
+  return parts_->transfers.list_lenders(tenant);
+}
+
+const NodeIdentity* Tracker::poll_lenders(std::span<const NodeIdentity> lenders, TimePoint start_time,
+                                          TimePoint now) {
+  parts_->begin_step(now);
+  const NodeIdentity* silent = parts_->transfers.poll_lenders(lenders, start_time);
+  parts_->end_step();
+  return silent;
 }
 
 void Tracker::authorize_lease_transfer(TenantId tenant, Incarnation destination, TimePoint now) {

@@ -84,6 +84,11 @@ class Tracker {
 
   // Fails if one of the tenant's lenders would ignore the claim of a move's destination.
   Result<> check_lease_transfer(TenantId tenant) const;
+  // The servers at which the tenant holds pages, also for replicas.
+  std::vector<NodeIdentity> list_lenders(TenantId tenant) const;
+  // Returns one of `lenders` that has answered no heartbeat since `start_time`, or null. Call it repeatedly.
+  const NodeIdentity* poll_lenders(std::span<const NodeIdentity> lenders, TimePoint start_time,
+                                   TimePoint now);
   // The source of a move lets `destination` take over the tenant's leases. The tenant keeps trading.
   void authorize_lease_transfer(TenantId tenant, Incarnation destination, TimePoint now);
   // Does nothing after the commit.

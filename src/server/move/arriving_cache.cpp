@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "serialization/checked_state.h"
 #include "serialization/state_codec.h"
+#include "server/move/lender_check.h"
 #include "server/move/tenant_state.h"
 
 namespace memtide {
@@ -80,7 +81,12 @@ class ArrivingCache final : public ArrivingTenant {
           return control_.run_task(
               [&](const Context&) { return managed_->restore_arrival(manifest, relocation); });
         })
-        .map([&](std::future<void> completion) { completion_ = std::move(completion); });
+        .and_then([&](std::future<void> completion) {
+          completion_ = std::move(completion);
+          // The refusal has to arrive before the source gives up, since it names the cause.
+          return wait_for_lenders(control_, environment_, environment_.get_timeouts().pause * 3 / 4,
+                                  [&](const Tracker&) { return state.lenders; });
+        });
   }
 
   // The reservation is in force at the tenant's first report, so the market returns none of its pages.
@@ -126,10 +132,16 @@ Result<std::unique_ptr<ArrivingTenant>> expect_cache_arrival(ControlLoop& contro
   TenantDescription decoded;
   return decode_state(description, decoded)
       .and_then([&] {
+        return control.run_task([&](const Context& context) {
+          return check_description(decoded, context.tracker.get_status(context.now));
+        });
+      })
+      .and_then([&] {
+        return wait_for_lenders(control, environment, environment.get_timeouts().reply / 2,
+                                [&](const Tracker&) { return decoded.lenders; });
+      })
+      .and_then([&] {
         return control.run_task([&](const Context& context) -> Result<> {
-          if (Result<> checked = check_description(decoded, context.tracker.get_status(context.now));
-              !checked)
-            return checked;
           if (context.control_plane.expect_arrival(name, decoded.header)) return {};
           return make_error("an earlier move of a tenant with this name has not ended");
         });

@@ -3,6 +3,7 @@
 #include "serialization/checked_state.h"
 #include "serialization/parallel_tasks.h"
 #include "serialization/state_codec.h"
+#include "server/move/lender_check.h"
 #include "server/move/tenant_state.h"
 
 namespace memtide {
@@ -29,6 +30,13 @@ class DepartingCache final : public DepartingTenant {
       context.tracker.cancel_lease_transfer(id_, context.now);
       managed_.set_paused(false);
     });
+  }
+
+  // A lender passes its pages on only once it has the authorization. One that has died leaves the list.
+  Result<> wait_for_authorization(MoveEnvironment& environment) {
+    return wait_for_lenders(
+        control_, environment, environment.get_timeouts().reply / 2,
+        [&](const Tracker& tracker) { return description_.lenders = tracker.list_lenders(id_); });
   }
 
   std::string describe_tenant() override { return encode_state(description_); }
@@ -60,7 +68,8 @@ class DepartingCache final : public DepartingTenant {
                         [&](size_t step) { snapshot.changes[step] = copier_.encode_changes(step); });
         snapshot.manifest_parts = managed_.save_manifest();
         snapshot.state = encode_state(TenantSnapshotState{copier_.get_page_positions(), status.reserved_pages,
-                                                          status.reservation_remaining});
+                                                          status.reservation_remaining,
+                                                          context.tracker.list_lenders(id_)});
         snapshot.page_count = copier_.get_image_page_count();
         snapshot.item_count = managed_.get_cache()->get_usage(context.now).item_count;
       };
@@ -88,10 +97,12 @@ class DepartingCache final : public DepartingTenant {
 
 }  // namespace
 
-Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control, const std::string& name,
+Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control,
+                                                               MoveEnvironment& environment,
+                                                               const std::string& name,
                                                                Incarnation destination,
                                                                const std::string& usage_history) {
-  std::unique_ptr<DepartingTenant> departing;
+  std::unique_ptr<DepartingCache> departing;
   const Result<> started = control.run_task([&](const Context& context) -> Result<> {
     const RunningTenant* tenant = context.tenants.find_tenant(name);
     if (tenant == nullptr || tenant->get_managed_cache().is_paused()) return make_error("it is not running");
@@ -100,8 +111,8 @@ Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& cont
                                                    usage_history);
     });
   });
-  if (!started) return tl::unexpected(started.error());
-  return departing;
+  return started.and_then([&] { return departing->wait_for_authorization(environment); })
+      .map([&]() -> std::unique_ptr<DepartingTenant> { return std::move(departing); });
 }
 
 }  // namespace memtide

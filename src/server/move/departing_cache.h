@@ -7,7 +7,9 @@
 namespace memtide {
 
 // The tenant must keep running while the result exists. `usage_history` is that of TenantDescription.
-Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control, const std::string& name,
+Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& control,
+                                                               MoveEnvironment& environment,
+                                                               const std::string& name,
                                                                Incarnation destination,
                                                                const std::string& usage_history);
 

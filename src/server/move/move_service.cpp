@@ -121,7 +121,7 @@ std::unique_ptr<MoveChannel> MoveService::make_channel(TcpSocket& socket, const 
 
 Result<std::unique_ptr<DepartingTenant>> MoveService::start_departure(const Move& move,
                                                                       Incarnation destination) {
-  return start_cache_departure(control_, move.tenant, destination, usage_.encode_tenant(move.tenant));
+  return start_cache_departure(control_, *this, move.tenant, destination, usage_.encode_tenant(move.tenant));
 }
 
 Result<std::unique_ptr<ArrivingTenant>> MoveService::expect_arrival(const Move& move,

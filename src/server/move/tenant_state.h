@@ -12,21 +12,25 @@
 namespace memtide {
 
 struct TenantDescription {
-  void visit_state(auto& visit) { visit(format_version, header, zone, remote_page_count, usage_history); }
+  void visit_state(auto& visit) {
+    visit(format_version, header, zone, remote_page_count, usage_history, lenders);
+  }
 
   uint32_t format_version = 0;  // kStateFormatVersion at the source.
   TenantManifest::Header header;
   std::string zone;
   uint32_t remote_page_count = 0;
-  std::string usage_history;  // From UsageRecorder::encode_tenant. Empty from release 0.4.0.
+  std::string usage_history;          // From UsageRecorder::encode_tenant. Empty from release 0.4.0.
+  std::vector<NodeIdentity> lenders;  // Likewise empty.
 };
 
 struct TenantSnapshotState {
-  void visit_state(auto& visit) { visit(page_positions, reserved_pages, reservation_remaining); }
+  void visit_state(auto& visit) { visit(page_positions, reserved_pages, reservation_remaining, lenders); }
 
   SlotCopier::PagePositions page_positions;
   uint32_t reserved_pages = 0;
   Duration reservation_remaining{};
+  std::vector<NodeIdentity> lenders;  // Empty from release 0.4.0.
 };
 
 // Throws if the tracker has no such tenant.
