@@ -5,6 +5,8 @@
 #include <random>
 #include <thread>
 
+#include "cache/manifest/slot_copier.h"
+#include "serialization/parallel_tasks.h"
 #include "serialization/state_codec.h"
 #include "tests/cache/numbered_items.h"
 
@@ -87,6 +89,24 @@ TEST(MovedCacheTest, ALaterRoundHasOnlyTheChanges) {
   EXPECT_EQ(harness.copy_slots(SIZE_MAX), 0);
   store_range(client, 0, 10, 300);
   EXPECT_LT(harness.copy_slots(SIZE_MAX), 10 * 2000);
+}
+
+TEST(MovedCacheTest, TheLastRoundBuffersOnlyItsLimitAndLeavesOutNoChange) {
+  constexpr size_t kMaxBytes = 16 * kKiB;
+  CacheHarness harness({.page_bytes = 256 * kKiB, .local_pages = 64});
+  SlotCopier copier(harness.get_cache());
+  TestClient client(harness);
+  store_range(client, 0, 20'000, 300);
+  limit_state_threads(1);  // Each thread can exceed the limit by one slot.
+  const SlotCopier::LastRound round = copier.start_last_round(kMaxBytes);
+  limit_state_threads(SIZE_MAX);
+  size_t byte_count = 0;
+  for (const std::string& changes : round.changes) byte_count += changes.size();
+  EXPECT_LT(byte_count, kMaxBytes + (256 * kKiB));
+  for (const size_t index : round.remaining_indexes) byte_count += copier.encode_changes(index).size();
+  EXPECT_GT(byte_count, 20'000 * 300);
+  for (size_t index = copier.start_round(); index > 0; --index)
+    EXPECT_EQ(copier.encode_changes(index - 1), "");
 }
 
 TEST(MovedCacheTest, ATouchBetweenRoundsTakesEffect) {

@@ -3,11 +3,13 @@
 #include <absl/base/dynamic_annotations.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "base/hash.h"
 #include "base/random.h"
 #include "cache/store/item_store.h"
+#include "serialization/parallel_tasks.h"
 #include "serialization/state_codec.h"
 
 namespace memtide {
@@ -79,6 +81,22 @@ size_t SlotCopier::start_round() {
   // The slots that keep changing go last, so that their copies are the most recent.
   std::ranges::stable_partition(round_, [](const UsedSlot& used) { return used.version.sequence != 0; });
   return round_.size();
+}
+
+// The search for changed blocks reads the whole index, so it needs all CPUs.
+SlotCopier::LastRound SlotCopier::start_last_round(size_t max_bytes) {
+  std::vector<std::optional<std::string>> changes(start_round());
+  std::atomic<size_t> byte_count = 0;
+  run_state_tasks(changes.size(), [&](size_t index) {
+    if (round_[index].version.sequence == 0 && byte_count < max_bytes)
+      byte_count += changes[index].emplace(encode_changes(index)).size();
+  });
+  LastRound round;
+  for (size_t index = 0; std::optional<std::string> & encoded : changes) {
+    encoded ? round.changes.push_back(std::move(*encoded)) : round.remaining_indexes.push_back(index);
+    ++index;
+  }
+  return round;
 }
 
 void SlotCopier::assign_positions(std::span<const PageIndex> pages) {

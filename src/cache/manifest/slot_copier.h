@@ -30,6 +30,11 @@ class SlotCopier {
   // By the tenant's page.
   using PagePositions = absl::flat_hash_map<PageIndex, uint32_t>;
 
+  struct LastRound {
+    std::vector<std::string> changes;
+    std::vector<size_t> remaining_indexes;
+  };
+
   // The cache outlives the copier, and has no other.
   explicit SlotCopier(const Cache& cache);
   ~SlotCopier();
@@ -41,6 +46,10 @@ class SlotCopier {
   // For apply_changes, or empty if nothing has changed. Call it once for each index below that number, and
   // apply every result.
   std::string encode_changes(size_t index);
+
+  // As a round and all of its encode_changes, for a paused cache. The complete segments, and the other slots
+  // once their changes have about `max_bytes`, are left to encode_changes, while the cache is still paused.
+  LastRound start_last_round(size_t max_bytes);
 
   // These two are as of the start of the round.
   const PagePositions& get_page_positions() const { return positions_; }

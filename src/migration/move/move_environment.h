@@ -22,7 +22,8 @@ class DepartingTenant {
     uint32_t page_count = 0;  // That the destination needs for its changes.
   };
   struct Snapshot {
-    std::vector<std::string> changes;  // The last round.
+    std::vector<std::string> changes;     // These two are the last round.
+    std::vector<size_t> remaining_steps;  // For encode_changes.
     uint32_t page_count = 0;
     std::vector<std::string> manifest_parts;  // These two are for ArrivingTenant::restore_snapshot.
     std::string state;

@@ -106,6 +106,8 @@ class Transfer {
     Result<> result = reserve_pages(snapshot->page_count);
     for (const std::string& changes : snapshot->changes)
       result = result.and_then([&] { return send_changes(changes); });
+    for (const size_t step : snapshot->remaining_steps)
+      result = result.and_then([&] { return send_changes(tenant_->encode_changes(step)); });
     for (const std::string& part : snapshot->manifest_parts)
       result = result.and_then([&] { return send_frame({MoveFrameType::kManifestPart, part}); });
     return result.and_then([&] { return send_request(MoveFrameType::kRestore, {.state = snapshot->state}); })

@@ -1,7 +1,6 @@
 #include "server/move/departing_cache.h"
 
 #include "serialization/checked_state.h"
-#include "serialization/parallel_tasks.h"
 #include "serialization/state_codec.h"
 #include "server/move/lender_check.h"
 #include "server/move/tenant_state.h"
@@ -10,6 +9,9 @@ namespace memtide {
 namespace {
 
 using Context = ControlLoop::Context;
+
+// Within the fixed overhead of the memory budget.
+constexpr size_t kMaxBufferedChangeBytes = 4 * kMiB;
 
 class DepartingCache final : public DepartingTenant {
  public:
@@ -53,7 +55,7 @@ class DepartingCache final : public DepartingTenant {
   std::string encode_changes(size_t step) override { return copier_.encode_changes(step); }
 
   // The control thread changes the tenant's pages, and a worker frees the chains of a connection that closes.
-  // Neither runs meanwhile. Nothing here waits for the network.
+  // Neither runs meanwhile, and neither writes to the pages afterwards. Nothing here waits for the network.
   Result<Snapshot> take_snapshot() override {
     return control_.run_task([&](const Context& context) {
       Snapshot snapshot;
@@ -63,9 +65,9 @@ class DepartingCache final : public DepartingTenant {
       const TenantSnapshot status = get_tenant_status(context.tracker, managed_.get_name());
       const std::unique_ptr<ThreadPause> pause = context.frontend.pause_threads();
       const auto save_snapshot = [&] {
-        snapshot.changes.resize(copier_.start_round());
-        run_state_tasks(snapshot.changes.size(),
-                        [&](size_t step) { snapshot.changes[step] = copier_.encode_changes(step); });
+        SlotCopier::LastRound round = copier_.start_last_round(kMaxBufferedChangeBytes);
+        snapshot.changes = std::move(round.changes);
+        snapshot.remaining_steps = std::move(round.remaining_indexes);
         snapshot.manifest_parts = managed_.save_manifest();
         snapshot.state = encode_state(TenantSnapshotState{copier_.get_page_positions(), status.reserved_pages,
                                                           status.reservation_remaining,
