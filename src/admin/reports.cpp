@@ -104,6 +104,7 @@ json describe_tenant(const TenantSnapshot& tenant, const ServerSnapshot& snapsho
       {"idle_pages", tenant.prices.idle_pages},
       {"evicted_items", counters[get_removal_counter(Cause::kEvicted)]},
       {"recalled_items", counters[get_removal_counter(Cause::kRecalled)]},
+      {"lender_lost_items", counters[get_removal_counter(Cause::kLenderLost)]},
       {"item_count", usage.item_count},
       {"live_bytes", usage.live_bytes},
       {"compression_ratio", round_estimate(usage.get_compression_ratio())},

@@ -250,12 +250,14 @@ class CommandLine {
     add_parsed_option(
         move, "--listen", "HOST:PORT", move_.listen, parse_host_port,
         "The tenant's new address (default: its port at the destination, or the next free one)");
+    move.add_flag("--force", move_.is_forced, "Move even if tenants would lose items");
     CLI::App& evacuate =
         add_signed_command("evacuate", "Move all tenants off a server, and drain it", [this] {
           evacuate_.move_timeout = timeout_.value_or(kMoveTimeout);
           return run_evacuate(client_, evacuate_);
         });
     evacuate.add_option("NODE", evacuate_.node, "The server's name")->required();
+    evacuate.add_flag("--force", evacuate_.is_forced, "Evacuate even if tenants would lose items");
     evacuate.add_flag("--dry-run", evacuate_.is_dry_run, "Only say where each tenant would go");
     CLI::App& endpoints =
         add_client_command("endpoints", "Show the current address of each shard", seconds(5),

@@ -1,6 +1,7 @@
 """What a move does with a tenant's local and borrowed memory, under checked load and with faults."""
 
 import json
+import re
 import signal
 import subprocess
 import time
@@ -134,14 +135,24 @@ def test_evacuation_to_an_empty_server_keeps_the_items_in_a_neighbors_pages(flee
     wait_for_items(source, destination, items)
 
 
-@pytest.mark.xfail(strict=False, reason="the tenant shrinks to its size on arrival, and may borrow no replacement")
-def test_move_keeps_the_items_in_gained_pages_or_is_refused(fleet):
-    source, _ = start_with_gained_pages(fleet, max_remote="0B")
-    destination = fleet.add_server("destination", trading={"lease_term": "2s"})
+def test_move_that_would_lose_the_items_in_gained_pages_is_refused_unless_forced(fleet):
+    source, items = start_with_gained_pages(fleet, max_remote="0B")
+    destination = add_server(fleet, "destination")
     fleet.start()
-    if source.run_command("move", "shop", "--to", "destination", expected_code=None).returncode == 0:
-        wait_until(lambda: destination.get_status()["total_pages"] == 8, "the destination's configured pool")
-        assert destination.get_tenant_status("shop")["evicted_items"] == 0
+    for arguments in (["move", "shop", "--to", "destination"], ["evacuate", "source"]):
+        assert "would lose items" in source.run_command(*arguments, expected_code=1).stderr
+    assert len(source.connect("shop").get_many(items)) == len(items)
+    report = json.loads(source.run_command("move", "shop", "--to", "destination", "--force", "--json").stdout)
+    assert destination.get_status()["total_pages"] == 8
+    assert len(items) / 2 < report["lost_items"] <= destination.get_tenant_status("shop")["evicted_items"]
+
+
+def test_move_fails_after_a_neighbor_has_lost_the_items_in_its_pages(fleet):
+    source, items = start_with_gained_pages(fleet, max_remote="0B")
+    add_server(fleet, "destination")
+    fleet.start()
+    result = source.run_command("move", "archive", "--to", "destination", expected_code=1)
+    assert int(re.search(r"the move is complete, and tenants lost (\d+) items", result.stderr)[1]) > len(items) / 2
 
 
 def test_a_tenant_with_more_local_pages_than_its_size_arrives_whole(fleet):

@@ -73,12 +73,14 @@ struct MoveOptions {
   std::string destination;
   std::optional<HostPort> listen;
   Duration timeout{};  // Of the move itself.
+  bool is_forced = false;
 };
 
 struct EvacuateOptions {
   std::string node;
   bool is_dry_run = false;
   Duration move_timeout{};
+  bool is_forced = false;
 };
 
 struct EndpointsOptions {

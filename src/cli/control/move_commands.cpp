@@ -10,6 +10,7 @@
 #include "cli/common/server_requests.h"
 #include "cli/control/drain_steps.h"
 #include "cli/control/evacuation_plan.h"
+#include "cli/control/move_losses.h"
 
 namespace memtide {
 namespace {
@@ -144,6 +145,27 @@ int send_planned_moves(const ClientOptions& client, const NodeIdentity& source,
   return kExitSuccess;
 }
 
+int move_and_count_losses(const ClientOptions& client, const FleetStatus& fleet, const RunningServer& source,
+                          const MoveOptions& options) {
+  const bool can_lend = source.status.at("mode") == "fleet" && source.status.at("draining") != true;
+  if (const Result<> checked =
+          check_move_capacity(fleet, source, options.tenant, options.destination, can_lend);
+      !checked && !options.is_forced)
+    return report_server_error(kExitFailure, checked.error());
+  MoveLosses losses(client, fleet, source);
+  json moves = json::array();
+  if (const int exit_code = send_move(client, source.node, options, moves); exit_code != kExitSuccess)
+    return exit_code;
+  json result = moves.front();
+  const std::string loss_clause = losses.record_losses(moves, options.timeout, result);
+  if (client.prints_json) print_text(serialize_json(result) + '\n');
+  if (!options.is_forced && result.at("lost_items") != 0)
+    return report_error(kExitFailure, "the move is complete" + loss_clause);
+  if (!client.prints_json && !loss_clause.empty())
+    print_progress(source.node, "the move is complete" + loss_clause);
+  return kExitSuccess;
+}
+
 }  // namespace
 
 int run_move(const ClientOptions& client, const MoveOptions& options) {
@@ -153,20 +175,15 @@ int run_move(const ClientOptions& client, const MoveOptions& options) {
   const Result<const RunningServer*> source =
       destination.and_then([&](auto) { return select_source(client, *fleet, options); });
   if (!source) return report_server_error(kExitNoResult, source.error());
-  json moves = json::array();
-  if (*source == nullptr) {
-    const json& shard = *find_selected_shard(**destination, options);
-    moves.push_back({{"tenant", options.tenant},
-                     {"shard", shard.value("shard", "")},
-                     {"to", options.destination},
-                     {"listen", shard.at("listen")}});
-    if (!client.prints_json)
-      print_progress((*destination)->node, fmt::format("has tenant {:?} already", options.tenant));
-  } else if (const int exit_code = send_move(client, (*source)->node, options, moves);
-             exit_code != kExitSuccess) {
-    return exit_code;
-  }
-  if (client.prints_json) print_text(serialize_json(moves.front()) + '\n');
+  if (*source != nullptr) return move_and_count_losses(client, *fleet, **source, options);
+  const json& shard = *find_selected_shard(**destination, options);
+  const json result{{"tenant", options.tenant},
+                    {"shard", shard.value("shard", "")},
+                    {"to", options.destination},
+                    {"listen", shard.at("listen")}};
+  client.prints_json
+      ? print_text(serialize_json(result) + '\n')
+      : print_progress((*destination)->node, fmt::format("has tenant {:?} already", options.tenant));
   return kExitSuccess;
 }
 
@@ -176,6 +193,12 @@ int run_evacuate(const ClientOptions& client, const EvacuateOptions& options) {
   const RunningServer& source = **find_server(*fleet, options.node);
   const Result<std::vector<PlannedMove>> plan = plan_evacuation(source, *fleet);
   if (!plan) return report_server_error(kExitFailure, plan.error() + ". Nothing has changed");
+  for (const auto& [tenant, destination] : *plan) {
+    if (const Result<> checked =
+            check_move_capacity(*fleet, source, tenant, destination, /*are_neighbors_lenders=*/true);
+        !checked && !options.is_forced)
+      return report_server_error(kExitFailure, checked.error());
+  }
   json result{{"node", options.node}, {"moves", json::array()}};
   if (options.is_dry_run) {
     for (const auto& [tenant, destination] : *plan) {
@@ -186,11 +209,9 @@ int run_evacuate(const ClientOptions& client, const EvacuateOptions& options) {
     if (client.prints_json) print_text(serialize_json(result) + '\n');
     return kExitSuccess;
   }
-  BorrowerLosses losses(
-      fetch_members(client.admin_address, client.http).value_or(std::vector<MemberSnapshot>()), source.node,
-      source.status, client.http.timeout);
-  // A departing tenant takes its lent pages back within a lease term. So the drain, which waits for the
-  // borrowers, is first, unless they need the idle memory that the tenants take along.
+  MoveLosses move_losses(client, *fleet, source);
+  BorrowerLosses& losses = move_losses.get_borrower_losses();
+  // The drain is first, unless the borrowers need the idle memory that the tenants take along.
   const DrainForecast forecast = forecast_drain(*fleet, source.status);
   int exit_code =
       forecast.needed_bytes <= forecast.idle_bytes ? drain_server(client, source.node, losses) : kExitSuccess;
@@ -208,7 +229,7 @@ int run_evacuate(const ClientOptions& client, const EvacuateOptions& options) {
   }
   if (exit_code != kExitSuccess)
     return report_error(exit_code, "the evacuation is incomplete; run it again to continue");
-  const std::string loss_clause = record_losses(losses, result);
+  const std::string loss_clause = move_losses.record_losses(result["moves"], options.move_timeout, result);
   result["draining"] = true;
   if (client.prints_json) {
     print_text(serialize_json(result) + '\n');
@@ -217,7 +238,7 @@ int run_evacuate(const ClientOptions& client, const EvacuateOptions& options) {
                                             "`memtide endpoints` before you stop it",
                                             loss_clause));
   }
-  return result.at("lost_items") == 0
+  return options.is_forced || result.at("lost_items") == 0
              ? kExitSuccess
              : report_error(kExitFailure, "the evacuation is complete" + loss_clause);
 }
