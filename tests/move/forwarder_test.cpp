@@ -282,6 +282,18 @@ TEST_F(ForwarderTest, AFailedConnectClosesOnlyAClientWithRequests) {
   EXPECT_EQ(receive_text(silent.home, 3), "get");
 }
 
+TEST_F(ForwarderTest, AResetByTheHomeResetsTheClient) {
+  const auto [client, accepted] = create_tcp_pair();
+  Connection& connection = connections_[0];
+  connection.client = UniqueDescriptor(client);
+  replace_upstream(connection);
+  forwarder_->start_forwarding({}, {}, {{.client = {.descriptor = accepted, .input = "get"}}});
+  ASSERT_TRUE(is_readable(connection.home, kTimeoutMilliseconds));
+  connection.home = UniqueDescriptor();  // With unread bytes.
+  ASSERT_TRUE(is_readable(connection.client, kTimeoutMilliseconds));
+  EXPECT_EQ(send(client, "delete", 6, MSG_NOSIGNAL), -1);
+}
+
 TEST_F(ForwarderTest, NoByteOfADeniedClientReachesTheNetwork) {
   connections_[0].is_denied = true;
   Connection& denied = add_connection("set secret");

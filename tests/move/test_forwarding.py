@@ -236,7 +236,7 @@ def test_connections_survive_further_moves_and_the_loss_of_a_former_home(socket_
 
     move_tenant("carts", second, third)
     assert [client.send_request(upload[500_000:]) for client in clients] == [b"STORED", b"STORED"]
-    wait_until(lambda: count_forwarded_connections(second) == 0, "the return of the connections")
+    assert count_forwarded_connections(second) == 0
     second.kill()
     assert [client.get_value(b"large") for client in clients] == [value, value]
 

@@ -197,7 +197,9 @@ void Forwarder::remove_relay(uint64_t id) {
 void Forwarder::update_admission(Entry& entry) {
   admitted_count_ -= std::exchange(entry.is_admitted, entry.relay.is_connected()) ? 1 : 0;
   admitted_count_ += entry.is_admitted ? 1 : 0;
-  const bool had_partial_request = std::exchange(entry.has_partial_request, entry.relay.is_within_request());
+  const bool may_return = entry.is_admitted ? entry.is_returning : entry.relay.follows_other_relay();
+  const bool had_partial_request =
+      std::exchange(entry.has_partial_request, entry.relay.is_within_request() || may_return);
   partial_request_count_ += (entry.has_partial_request ? 1 : 0) - (had_partial_request ? 1 : 0);
 }
 
@@ -424,6 +426,7 @@ asio::awaitable<void> Forwarder::connect_relay(uint64_t id, ForwardedClient clie
   }
   if (!entry.relay.follows_other_relay()) record_home(admission.home);
   entry.relay.finish_connect(std::move(admission.upstream));
+  entry.is_returning = admission.is_return;
   if (admission.is_denied) {
     ++failed_count_;
     entry.relay.abort(kDeniedAddressLine);

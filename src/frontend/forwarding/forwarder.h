@@ -39,6 +39,7 @@ class HomeClient {
     UniqueDescriptor upstream;    // None after a failure.
     bool is_denied = false;       // The tenant's guards exclude the client.
     bool is_unreachable = false;  // The failure was not specific to this client.
+    bool is_return = false;       // The client's old address takes it back, instead of the home.
     Home home;
   };
 
@@ -78,8 +79,8 @@ class Forwarder {
   void start_forwarding(const TenantConfig& config, const ListeningSockets& sockets,
                         std::vector<SavedRelay> relays);
   ForwardingCounters get_counters() const { return {open_count_, accepted_count_, failed_count_}; }
-  // True until the new home has answered for each connection that came within a request. save_relays omits
-  // those.
+  // True until the new home has answered for each connection that came within a request, which save_relays
+  // omits, and until the connections of other old addresses have been returned.
   bool has_partial_requests() const { return partial_request_count_ > 0; }
   // Closes the connections to a home that the change has excluded, and sends a heartbeat. Does not wait.
   void handle_key_change();
@@ -111,6 +112,7 @@ class Forwarder {
     bool has_client_closed = false;
     bool watches_writes = false;
     bool is_admitted = false;
+    bool is_returning = false;         // To the server that has forwarded it.
     bool has_partial_request = false;  // It counts in partial_request_count_.
     ReturnState return_state = ReturnState::kNone;
     std::optional<ForwardedClient> returned;

@@ -67,6 +67,12 @@ size_t count_queued_bytes(int descriptor, unsigned request) {
   return byte_count;
 }
 
+// Closing the socket then sends a reset, and discards its unsent bytes.
+void enable_reset(int descriptor) {
+  const linger reset{.l_onoff = 1};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+}
+
 // Removes from `bytes` what the socket takes. Returns false after an error.
 bool send_saved_bytes(int descriptor, std::string& bytes) {
   if (bytes.empty()) return true;
@@ -170,7 +176,10 @@ bool Relay::send_replies(std::span<char> scratch) {
   if (!send_saved_bytes(client_.get(), saved_.client.output)) client_failure_time_ = Clock::now();
   has_blocked_replies_ = !saved_.client.output.empty();
   if (has_blocked_replies_ || !is_connected()) return false;
+  errno = 0;
   const std::optional<std::string_view> bytes = peek_bytes(upstream_.get(), scratch);
+  // After a plain close, the client's next `noreply` request would seem to succeed.
+  if (!bytes && errno == ECONNRESET) enable_reset(client_.get());
   saved_.client.is_closing |= !bytes;
   if (!bytes || bytes->empty()) return false;
   const std::optional<size_t> sent_bytes =
@@ -220,8 +229,7 @@ void Relay::acknowledge_requests() const {
 
 // The reset discards what the kernel would otherwise deliver after later requests.
 void Relay::abort(std::string_view last_reply) {
-  const linger reset{.l_onoff = 1};
-  if (upstream_) setsockopt(upstream_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  if (upstream_) enable_reset(upstream_.get());
   upstream_ = UniqueDescriptor();
   saved_.client.is_closing = true;
   saved_.client.output += last_reply;

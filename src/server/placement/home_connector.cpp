@@ -131,6 +131,7 @@ asio::awaitable<HomeClient::Admission> HomeConnector::connect_client(ForwardedCl
     if (reply.is_accepted) {
       co_return Admission{.upstream = UniqueDescriptor(reply.exchange->release_descriptor()),
                           .is_denied = reply.response->is_denied,
+                          .is_return = !return_address.empty(),
                           .home = {route.location.move_count, reply.endpoint}};
     }
     is_unreachable &= !reply.exchange;
