@@ -127,6 +127,7 @@ void PendingWrites::Client::add_writes(std::span<const Write> writes, Registrati
   }
   if (!has_writes()) create_queue();
   queue_->has_peer_closed = registration.has_peer_closed;
+  registration.rank.queue_number = queue_->number;
   if (lowers_rank)
     table_.append_writes(*queue_, table_.take_writes_after(*queue_, registration.rank.sequence),
                          registration);
@@ -137,6 +138,7 @@ void PendingWrites::Client::add_writes(std::span<const Write> writes, Registrati
 void PendingWrites::Client::create_queue() {
   queue_ = std::make_unique<Queue>();
   queue_->client = this;
+  queue_->number = table_.next_queue_number_++;
   table_.queues_.insert(queue_.get());
 }
 
@@ -170,7 +172,7 @@ SavedWrites PendingWrites::Client::save_writes(uint64_t first_request_index) con
 bool PendingWrites::Client::restore_writes(const SavedWrites& saved) {
   const std::scoped_lock lock(table_.mutex_);
   for (const SavedWriteBatch& input : saved.batches) {
-    const Rank rank{input.sequence, input.is_open, input.rank_time, input.accept_index};
+    Rank rank{input.sequence, input.is_open, input.rank_time, input.accept_index};
     if (input.writes.empty() || (has_writes() && rank <= queue_->batches.back().registration.rank) ||
         (has_writes() && input.writes.front().request_offset <= queue_->writes.back().second) ||
         std::ranges::adjacent_find(input.writes, std::greater_equal(), &SavedWrite::request_offset) !=
@@ -179,6 +181,7 @@ bool PendingWrites::Client::restore_writes(const SavedWrites& saved) {
     }
     if (!has_writes()) create_queue();
     queue_->has_peer_closed = saved.has_peer_closed;
+    rank.queue_number = queue_->number;
     queue_->batches.push_back({queue_.get(),
                                {rank, input.arrival_time, input.has_peer_closed, input.is_unordered},
                                input.writes.back().request_offset});

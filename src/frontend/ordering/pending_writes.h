@@ -62,6 +62,7 @@ class PendingWrites {
     bool is_open = false;
     TimePoint arrival_time = TimePoint::min();
     uint64_t accept_index = 0;
+    uint64_t queue_number = 0;  // The table sets it, so that no two connections have the same rank.
   };
 
   // The writes of a connection have begun to arrive within it.
@@ -133,6 +134,7 @@ class PendingWrites {
     uint64_t get_last_sequence() const { return batches.back().registration.rank.sequence; }
 
     Client* client = nullptr;
+    uint64_t number = 0;
     bool has_peer_closed = false;
     CompactDeque<Batch> batches;
     CompactDeque<std::pair<uint64_t, uint64_t>> writes;  // Hashes and request indices.
@@ -158,6 +160,7 @@ class PendingWrites {
   std::atomic<uint64_t> next_sequence_{1};
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Entry, 1>> entries_;  // Each key's are sorted by rank.
   absl::flat_hash_set<Queue*> queues_;
+  uint64_t next_queue_number_ = 0;
 };
 
 // One connection. One thread uses it at a time.

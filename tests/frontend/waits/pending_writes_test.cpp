@@ -70,6 +70,22 @@ TEST(PendingWritesTest, SetThatItsRoundHasNotReachedSupersedesNoRetry) {
   EXPECT_EQ(abandoned.admit_write(7, 0, kStartTime, /*is_set=*/true), Admission::kExecute);
 }
 
+TEST(PendingWritesTest, ConnectionsWithEqualRanksRunInTurnAndLeaveNoEntry) {
+  PendingWrites table;
+  PendingWrites::Client first(table, [] {});
+  PendingWrites::Client second(table, [] {});
+  const PendingWrites::Registration registration{.rank = {table.take_sequence()}, .has_peer_closed = true};
+  first.add_writes({{{7, 0}}}, registration);
+  second.add_writes({{{7, 0}}}, registration);
+  first.add_writes({{{7, 1}, {8, 2}}}, registration);
+  EXPECT_EQ(first.admit_write(7, 0, kStartTime), Admission::kExecute);
+  EXPECT_EQ(second.admit_write(7, 0, kStartTime), Admission::kWait);
+  first.remove_writes(2);
+  second.remove_writes(1);
+  second.end_wait();
+  EXPECT_EQ(second.admit_write(7, 1, kStartTime), Admission::kExecute);
+}
+
 // A search through all writes of the key would take quadratic time, and new writers would refill the queue.
 TEST(PendingWritesTest, WritersOfAHotKeyAdvanceInAWindowAndWakeOnce) {
   constexpr size_t kClientCount = 1000;
