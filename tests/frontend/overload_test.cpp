@@ -228,6 +228,21 @@ TEST_F(OverloadTest, APipelineOfBoundedDepthKeepsItsHits) {
   EXPECT_EQ(count_misses(), 0);
 }
 
+// Its growth looks like an overload while it lasts. The client then answers each miss with a further get.
+TEST_F(OverloadTest, APipelineThatHasGrownToItsBoundGetsItsHitsAgain) {
+  const auto run_pipeline = [&](size_t first_millisecond, size_t end_millisecond) {
+    for (size_t millisecond = first_millisecond; millisecond < end_millisecond; ++millisecond) {
+      send_gets(subtract_saturating(std::min<size_t>(4 * millisecond, 2000), send_times_.size()));
+      run_millisecond();
+    }
+  };
+  run_pipeline(0, 4000);
+  const uint64_t shed_count = get_shed_count();
+  ASSERT_GT(shed_count, 0);
+  run_pipeline(4000, 6000);
+  EXPECT_EQ(get_shed_count(), shed_count);
+}
+
 TEST_F(OverloadTest, AConnectionThatCatchesUpAfterALendersOutageKeepsItsHits) {
   for (int outage = 0; outage < 5; ++outage) {
     next_read_delay_ = kMaxOutageWait;

@@ -9,11 +9,13 @@ namespace {
 // A sample counts if it exceeds the previous peak by this part, which a bounded backlog soon stops doing.
 constexpr size_t kGrowthDivisor = 8;
 constexpr int kSamplesPerTimeout = 2;
-// In read timeouts, how long an overload lasts without shedding.
+// More would miss clients that limit their unanswered requests, and fewer would shed a pipeline that takes a
+// while to send.
+constexpr int kOverloadGrowthCount = 6;
+// Just after an overload. The first sample only sets the peak.
+constexpr int kRenewalGrowthCount = 2;
+// In read timeouts, how long an overload lasts, and how long after that it is renewed sooner.
 constexpr int kOverloadTimeouts = 20;
-// Shedding extends the overload by this multiple of the time that the shed input has queued. So it ends if
-// less than an eighth of the time is spent like that, as in occasional pauses.
-constexpr int kExtensionFactor = 8;
 // In read timeouts, how long a sign of overload lasts before the next step against it. One wait counts as one
 // at most, so that a pause sheds nothing.
 constexpr int kMaxLateTimeouts = 4;
@@ -46,6 +48,13 @@ void BacklogMonitor::record_backlog(const QueueState& queue, size_t get_count) {
   if (get_count <= peak_get_count_ + (peak_get_count_ / kGrowthDivisor)) return;
   peak_get_count_ = get_count;
   ++growth_count_;
+  const bool follows_overload = queue.now >= overload_end_time_ &&
+                                queue.now - (kOverloadTimeouts * queue.read_timeout) < overload_end_time_;
+  if (growth_count_ >= kRenewalGrowthCount && follows_overload) growth_count_ = kOverloadGrowthCount;
+}
+
+bool BacklogMonitor::is_overloaded(TimePoint now) const {
+  return is_draining_ || growth_count_ >= kOverloadGrowthCount || now < overload_end_time_;
 }
 
 bool BacklogMonitor::update_late_time(const QueueState& queue) {
@@ -89,11 +98,10 @@ bool BacklogMonitor::check_shedding(const QueueState& queue, bool has_started_re
     return false;
   }
   if (has_started_reads || !is_overloaded(queue.now)) return false;
-  const TimePoint max_end_time = queue.now + (kOverloadTimeouts * queue.read_timeout);
-  if (growth_count_ >= kOverloadGrowthCount) overload_end_time_ = max_end_time;
-  const Duration queue_time = queue.now - std::max(queue.arrival_time, shedding_time_);
-  shedding_time_ = queue.now;
-  overload_end_time_ = std::min(overload_end_time_ + (kExtensionFactor * queue_time), max_end_time);
+  if (growth_count_ >= kOverloadGrowthCount) {
+    overload_end_time_ = queue.now + (kOverloadTimeouts * queue.read_timeout);
+    growth_count_ = 0;
+  }
   return true;
 }
 

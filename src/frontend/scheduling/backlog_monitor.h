@@ -3,8 +3,8 @@
 //
 // A long queue alone proves nothing. A multi-get, a pipeline of bounded depth and a pause each cause one, and
 // their gets should hit. So a connection is overloaded only once its backlog has kept growing while it waited
-// for lenders. It then sheds its input whenever the oldest request has queued for `read_timeout`, until that
-// becomes rare.
+// for lenders. It then sheds its input whenever the oldest request has queued for `read_timeout`. After 20
+// of those the backlog has to grow again, since a bounded pipeline stays late however much of it is shed.
 //
 // A client that limits its unanswered requests hides that growth: the server sees a constant latency, while
 // the client's own queue grows. But if it fills the keys that miss, a miss costs it one database read, as in
@@ -65,15 +65,9 @@ class BacklogMonitor {
   // After check_shedding. Each shed get causes a fill, whose demotion costs about as much CPU as the read
   // would have. So if shedding has not ended the overload, the tenant stops demoting until the returned time.
   std::optional<TimePoint> get_suspension_end_time(const QueueState& queue) const;
-  bool is_overloaded(TimePoint now) const {
-    return is_draining_ || growth_count_ >= kOverloadGrowthCount || now < overload_end_time_;
-  }
+  bool is_overloaded(TimePoint now) const;
 
  private:
-  // More would miss clients that limit their unanswered requests, and fewer would shed a pipeline that takes
-  // a while to send.
-  static constexpr int kOverloadGrowthCount = 6;
-
   // Returns true if the connection has been late for long enough to start a drain.
   bool update_late_time(const QueueState& queue);
   bool check_drain(const QueueState& queue, DrainEndTime& drain_end_time);
@@ -84,7 +78,6 @@ class BacklogMonitor {
   TimePoint next_sample_time_ = TimePoint::min();
 
   TimePoint overload_end_time_ = TimePoint::min();
-  TimePoint shedding_time_ = TimePoint::min();  // The latest.
 
   Duration late_time_{};       // The recent time with late, remote-bound requests, less all other time.
   TimePoint late_start_time_;  // When it last rose from 0.
