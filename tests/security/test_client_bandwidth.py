@@ -2,6 +2,7 @@
 
 import os
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,6 +11,7 @@ import pytest
 from support.certificates import make_client_context
 from support.fleet import make_tenant
 from support.processes import wait_until
+from support.remote_tenant import RemoteTenant
 from support.text_connection import TextConnection, format_store
 
 BURST_BYTES = 64 * 1024
@@ -102,3 +104,30 @@ def test_paced_replies_of_a_half_closed_client_delay_no_write_until_their_end(fl
     half_closed.socket.shutdown(socket.SHUT_WR)
     assert half_closed.read_line() == b"VA 4000"
     assert server.connect("sale").set("key", b"new")
+
+
+def test_paced_get_reads_its_borrowed_item_once(fleet):
+    """The surge's unsent replies make memory scarce, so each turn first waits for the rate."""
+    tenant = RemoteTenant(fleet, max_client_bandwidth="20MiB/s", max_buffered="4MiB")
+    items = list(tenant.store_remote_items().items())[:20]
+    reader = TextConnection(tenant.endpoint)
+    assert reader.send_request(format_store(b"page", os.urandom(4000))) == b"STORED"
+    stop_event = threading.Event()
+
+    def run_surge() -> None:
+        connection = TextConnection(tenant.endpoint)
+        while not stop_event.is_set():
+            connection.peek_values([b"page"] * 250)
+
+    with ThreadPoolExecutor(16) as executor:
+        surges = [executor.submit(run_surge) for _ in range(16)]
+        try:
+            wait_until(lambda: reader.get_statistic("memtide_buffered_bytes") > 512 * 1024, "unsent replies")
+            initial_bytes = tenant.lender.get_metric("page_server_read_bytes_total")
+            assert [reader.peek_value(key.encode()) for key, _ in items] == [value for _, value in items]
+            read_bytes = tenant.lender.get_metric("page_server_read_bytes_total") - initial_bytes
+        finally:
+            stop_event.set()
+        for surge in surges:
+            surge.result()
+    assert 0 < read_bytes < 1.5 * sum(len(value) for _, value in items)

@@ -6,6 +6,7 @@ import socket
 import stat
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -150,3 +151,25 @@ def test_passed_descriptors_are_closed_and_stall_no_request(server, path):
         assert [connection.read_line() for _ in range(3)] == [b"MN"] * 3
         reading_end.settimeout(TIMEOUT_SECONDS)
         assert reading_end.recv(1) == b""
+
+
+def test_client_whose_long_line_waits_for_memory_is_not_closed(fleet, path):
+    """Each client sends its whole line before it reads, and the lines exceed `max_buffered`."""
+    fleet.add_server("home", make_tenant("carts", "16MiB", unix_socket=str(path), max_buffered="4MiB"))
+    fleet.start()
+    key, key_count, client_count = b"k" * 200, 5000, 12
+    observer = TextConnection(str(path))
+    assert observer.send_request(format_store(key, b"v" * 400)) == b"STORED"
+    reply_bytes = key_count * len(b"VALUE %s 0 400\r\n%s\r\n" % (key, b"v" * 400))
+
+    def read_slowly(_: int) -> bytes:
+        connection = TextConnection(str(path))
+        connection.send_bytes(b"get%s\r\n" % ((b" " + key) * key_count))
+        for _ in range(20):
+            connection.read_bytes(reply_bytes // 20)
+            time.sleep(0.15)
+        return connection.read_line()
+
+    with ThreadPoolExecutor(client_count) as executor:
+        assert list(executor.map(read_slowly, range(client_count))) == [b"END"] * client_count
+    assert observer.get_statistic("memtide_evicted_connections") == 0

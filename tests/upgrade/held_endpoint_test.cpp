@@ -74,6 +74,25 @@ TEST_F(HeldEndpointTest, ARequestThatAwaitsALenderIsExecutedAgain) {
   EXPECT_EQ(first_.receive_until("r\r\n"), "VA 1\r\nr\r\n");
 }
 
+TEST_F(HeldEndpointTest, AMoveFinishesALargeValueAndStartsNoOther) {
+  const TcpClient reader(large_port_);
+  reader.send_bytes(make_large_retrieval(100));
+  const auto is_sending_chain = [&] {
+    const auto pause = frontend_.pause_threads();
+    large_endpoint_->set_held(true);
+    const SavedEndpoint saved = large_endpoint_->save_connections();
+    const bool has_download = !saved.connections.empty() && saved.connections[0].session.download;
+    large_endpoint_->set_held(has_download);
+    return has_download;
+  };
+  ASSERT_TRUE(wait_until(is_sending_chain));
+  const auto count_hits = [&] { return large_harness_.get_cache().get_counters()[Counter::kGetHits]; };
+  const uint64_t hit_count = count_hits();
+  size_t received_bytes = 0;
+  while (received_bytes < hit_count * 500'000) received_bytes += reader.receive_until("v\r\n").size();
+  EXPECT_EQ(count_hits(), hit_count);
+}
+
 // Without allow_saved_writes, only the old endpoint knows their order.
 TEST_F(HeldEndpointTest, RegisteredWritesFinishBeforeTheHandover) {
   suspend_client(first_);

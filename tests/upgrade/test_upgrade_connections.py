@@ -1,11 +1,15 @@
 """Client connections continue across `memtide upgrade`, from any point of a request or a reply."""
 
 import os
+import select
 import struct
 from pathlib import Path
 
+import pytest
+
 from support.certificates import issue_certificate, make_client_context
 from support.fleet import make_tenant
+from support.moves import add_server, move_tenant
 from support.processes import wait_until
 from support.programs import upgrade_server
 from support.text_connection import TextConnection, format_store
@@ -106,3 +110,23 @@ def test_logins_continue_and_tls_clients_reconnect(fleet, tmp_path):
     assert anonymous.send_request(b"get k\r\n") == b"CLIENT_ERROR unauthenticated"
     assert secure.is_closed()
     assert TextConnection(server.get_endpoint("tokens"), tls=make_client_context(authority)).get_value(b"k") == b"token"
+
+
+@pytest.mark.parametrize("command", ["upgrade", "move"])
+def test_noreply_delete_on_a_closed_tls_connection_fails(fleet, tmp_path, command):
+    authority = issue_certificate(tmp_path, "authority", is_authority=True)
+    tls_keys = issue_certificate(tmp_path, "server", issuer=authority).get_tenant_keys()
+    server = add_server(fleet, "home", make_tenant("tokens", "16MiB", **tls_keys))
+    destination = add_server(fleet, "other", make_tenant("idle", "64MiB"))
+    fleet.start()
+    client = TextConnection(server.get_endpoint("tokens"), tls=make_client_context(authority))
+    assert client.send_request(format_store(b"k", b"token")) == b"STORED"
+    if command == "upgrade":
+        upgrade_server(server)
+    else:
+        move_tenant("tokens", server, destination)
+    poller = select.poll()
+    poller.register(client.socket, select.POLLRDHUP)
+    wait_until(lambda: poller.poll(0), "the end of the connection")
+    with pytest.raises(OSError):
+        client.send_bytes(b"delete k noreply\r\n")

@@ -58,6 +58,12 @@ Connection::Connection(std::unique_ptr<Stream> stream, const ConnectionContext& 
   stream_->set_writable_callback(pacing_waiter_.get_callback());
 }
 
+// A hold ends a connection that its client goes on using, and that client must not take a `noreply` delete
+// for sent.
+Connection::~Connection() {
+  if (is_held_ && !is_transferable() && !has_peer_closed()) get_socket().reset_at_close();
+}
+
 void Connection::end_wait() {
   if (is_delayed()) state_ = Session::State::kYielded;
   has_prefetch_step_ = false;
@@ -109,10 +115,13 @@ void Connection::unblock_sender() {
 
 void Connection::read_rest_of_line() {
   has_line_step_ = false;
-  if (!has_line_reservation() && !next_step_bytes_.request(BufferBudget::kInput, kMaxReadBytes) &&
+  // A line frees its memory only once it is complete, so in turns all would fill the pool and none finish.
+  if (!has_line_reservation() &&
+      !next_step_bytes_.request(BufferBudget::kInput, kMaxReadBytes, has_begun_line_) &&
       !line_bytes_.request(BufferBudget::kOversizedLine, 1))
     return;
-  append_input(kMaxReadBytes);
+  has_begun_line_ = true;
+  if (append_input(kMaxReadBytes) > 0) last_activity_time_ = Clock::now();
   account_buffers();
   end_line_wait();
   unblock_sender();
@@ -166,6 +175,7 @@ bool Connection::run_turn(TimePoint now, size_t work_bytes) {
     jobs_.finish_job();
     if (!std::exchange(has_unsent_limit_, true)) get_socket().set_unsent_limit(true);
   }
+  has_begun_line_ &= session_.is_within_long_line();
   release_resources(free_bytes);
   unblock_sender();
   has_prefetch_step_ = is_awaiting_remote() && (is_readable_ || session_.has_unscanned_input());
@@ -183,9 +193,10 @@ bool Connection::prepare_replies() {
 
 void Connection::execute_requests(TimePoint now, size_t work_bytes) {
   const bool is_new_batch = state_ == Session::State::kNeedsInput;
-  const Session::Limits limits =
+  Session::Limits limits =
       is_memory_scarce_ ? Session::Limits{kScarceWorkBytes, kSmallBufferBytes, kMinReadBytes}
                         : Session::Limits{work_bytes, work_bytes, kMaxReadBytes, now + worker_->slice_length};
+  limits.starts_requests = !is_held_ || has_unfinished_requests();
   jobs_.add_work(process_input(now, std::min(limits.input_bytes, work_bytes), limits));
   has_read_remotely_ = is_awaiting_remote() || (has_read_remotely_ && !is_new_batch);
   // One send then takes the replies before and after the remote read. None waits for a second one.
@@ -207,8 +218,11 @@ void Connection::release_resources(size_t free_bytes) {
     session_.release_copy_lock();
   }
   const RequestState state = get_request_state();
+  // The pacer serves its queue in order. Without the items, the turn that it grants would only read them
+  // again.
+  const bool awaits_pacer = stream_->is_paced() && !has_short_write_ && !is_suspended();
   if (state != RequestState::kWorkerQueue && state != RequestState::kRemoteRead &&
-      state != RequestState::kRemoteWindow)
+      state != RequestState::kRemoteWindow && !awaits_pacer)
     session_.release_remote_memory(free_bytes);
   account_buffers();
   if (!is_delayed() || state != RequestState::kBufferMemory) next_step_bytes_.resize(0);
@@ -333,7 +347,12 @@ void Connection::set_held(bool is_held) {
   if (is_writable_) stream_->cancel_write();
 }
 
+// On another machine, a write could replace the chain before the connection arrives.
 bool Connection::has_unfinished_work() const {
+  return has_unfinished_requests() || (session_.is_sending_chain() && !context_->tenant.allows_saved_writes);
+}
+
+bool Connection::has_unfinished_requests() const {
   return !can_save_state() ||
          (!is_transferable() && (!is_drained() || has_short_write_ || session_.is_within_long_line()));
 }

@@ -54,6 +54,9 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   // `on_runnable` reports that is_runnable may have become true by itself.
   Connection(std::unique_ptr<Stream> stream, const ConnectionContext& context,
              std::function<void()> on_runnable);
+  ~Connection();
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
 
   // Records the epoll `events` of the socket.
   void record_events(uint32_t events, TimePoint now);
@@ -95,10 +98,11 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
 
   // A held connection runs only while it has_unfinished_work, and reads ahead only in a round.
   void set_held(bool is_held);
-  // True until save_state is allowed, or, if it is not transferable, until it is between requests.
+  // True until save_state is allowed, or, if it is not transferable, until it is between requests. In a move,
+  // also while it sends a chain.
   bool has_unfinished_work() const;
   bool is_transferable() const { return stream_->is_transferable(); }
-  // Requires is_transferable() and no unfinished work.
+  // Requires is_transferable() and can_save_state().
   SavedConnection save_state() const;
   // For a new connection. Returns false if it cannot continue, and is to be destroyed.
   bool restore_state(const SavedConnection& saved);
@@ -121,7 +125,8 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   }
   // True if only the client can end the connection's wait.
   bool is_waiting_for_client() const {
-    return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round() && !stream_->is_paced() && !is_held_;
+    return !is_runnable() && !is_delayed() && !read_ahead_.is_in_round() && !stream_->is_paced() &&
+           !is_held_ && !line_bytes_.is_requested();
   }
   bool is_replying() const { return !is_writable_; }
   // Requires is_waiting_for_client(). True if the client has neither sent nor read for `duration`.
@@ -134,6 +139,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
     return state_ != Session::State::kNeedsInput && state_ != Session::State::kYielded &&
            state_ != Session::State::kClosed;
   }
+  bool has_unfinished_requests() const;
   bool is_suspended() const { return is_held_ && !has_unfinished_work(); }
   bool has_prefetch_step() const { return has_prefetch_step_ && !read_ahead_.is_in_round(); }
   void end_wait();
@@ -210,7 +216,8 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool has_failed_ = false;         // The turn ends by closing the socket.
   bool has_read_remotely_ = false;  // For the previous input.
   bool has_prefetch_step_ = false;
-  bool has_line_step_ = false;        // See read_rest_of_line.
+  bool has_line_step_ = false;  // See read_rest_of_line for these two.
+  bool has_begun_line_ = false;
   bool expects_large_value_ = false;  // The previous one was large, so the next read is short.
   size_t readable_bytes_ = 0;         // The socket has at least this many.
   JobTracker jobs_;

@@ -7,7 +7,7 @@
 
 namespace memtide {
 
-bool BufferBudget::Reservation::request(Pool pool, size_t byte_count) {
+bool BufferBudget::Reservation::request(Pool pool, size_t byte_count, bool is_first) {
   if (!is_requested_) {
     resize(0);
     pool_ = pool;
@@ -17,7 +17,8 @@ bool BufferBudget::Reservation::request(Pool pool, size_t byte_count) {
   }
   const std::scoped_lock lock(budget_.pools_[pool_].mutex);
   if (!is_requested_) {
-    budget_.pools_[pool].waiters.push_back(*this);
+    IntrusiveQueue<Reservation>& waiters = budget_.pools_[pool].waiters;
+    waiters.insert(is_first ? waiters.begin() : waiters.end(), *this);
     budget_.pools_[pool].has_waiters = true;
     budget_.grant_reservations(pool);  // A release may have missed the flag.
   }

@@ -43,7 +43,8 @@ class BufferBudget {
     // True from a `request` that returned false to one that returns true, or to `resize`.
     bool is_requested() const { return is_requested_; }
     // Replaces the reservation. After false, call again after `on_granted`: the first arguments then apply.
-    bool request(Pool pool, size_t byte_count);
+    // With `is_first`, it waits ahead of the others.
+    bool request(Pool pool, size_t byte_count, bool is_first = false);
     // Replaces it only if the pool has the space at once. Requires !is_requested().
     bool try_replace(Pool pool, size_t byte_count);
     // For memory that is in use already, whatever the share. Ends a wait.

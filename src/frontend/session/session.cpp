@@ -54,7 +54,8 @@ Session::Progress Session::process_requests(ByteBuffer& input, ReplyBuffer& outp
   do {
     process_group(call);
     call.check_deadline();
-  } while (call.progress.state == State::kYielded && call.has_budget() && !download_);
+  } while (call.progress.state == State::kYielded && call.has_budget() && !download_ &&
+           limits.starts_requests);
   if (access_state_.get_lender_wait_time() - lender_wait_time >= queue.read_timeout)
     backlog_monitor_.record_outage();
   if (access_state_.take_fill_flag()) backlog_monitor_.record_fill(now);
@@ -272,6 +273,7 @@ size_t Session::execute_operations(Call& call, std::string_view undecoded_input)
   } else {
     warming_gate_.reset();
   }
+  if (!call.limits.starts_requests) operations = {};
   State& state = call.progress.state;
   // A read-only client fills no key, so nobody may wait for it.
   const bool has_miss_wait =

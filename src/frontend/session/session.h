@@ -82,6 +82,7 @@ class Session final {
   void set_context(const SessionContext& context) { context_ = &context; }
   bool has_partial_value() const { return decoder_.streamed_bytes > 0; }
   size_t get_streamed_bytes() const { return decoder_.streamed_bytes; }
+  bool is_sending_chain() const { return download_ && download_->has_chain(); }
   bool is_within_long_line() const { return decoder_.key_list.is_long; }
   // The bytes that the last request of `input` lacks, or 0 if that is not known.
   size_t count_missing_bytes(std::string_view input) const;

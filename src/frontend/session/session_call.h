@@ -81,6 +81,7 @@ struct SessionCall {
     size_t output_bytes = 256 * kKiB;  // Replies that the channel may have to copy.
     size_t input_bytes = 128 * kKiB;   // A longer incomplete value moves to the log, as a chained one does.
     TimePoint deadline = TimePoint::max();  // On Clock. Bounds the work that bytes do not measure.
+    bool starts_requests = true;            // Otherwise it only continues a download.
   };
 
   struct Progress {

@@ -31,6 +31,7 @@ class ValueDownload {
   void start_round(SessionCall& call, CacheAccess& access, RemoteReads& reads) const {
     reads.start_value_round(call, access, *chain_, offset_, is_compressed_);
   }
+  bool has_chain() const { return static_cast<bool>(chain_); }
   size_t get_frame_bytes() const { return frame_.size(); }
   SavedDownload save_state() const;
 

@@ -1,5 +1,6 @@
 #include "frontend/stream/client_socket.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>  // The C library's tcp_info lacks tcpi_min_rtt.
 #include <netinet/in.h>
 #include <poll.h>
@@ -149,6 +150,13 @@ ssize_t ClientSocket::send_parts(std::span<iovec> parts) const {
 bool ClientSocket::is_writable() const {
   pollfd request{.fd = descriptor_, .events = POLLOUT};
   return poll(&request, 1, 0) != 0;
+}
+
+void ClientSocket::reset_at_close() const {
+  int unsent_bytes = 0;
+  if (ioctl(descriptor_, SIOCOUTQNSD, &unsent_bytes) != 0 || unsent_bytes > 0) return;
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor_, SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
 void ClientSocket::set_unsent_limit(bool is_limited) const {

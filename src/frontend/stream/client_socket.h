@@ -109,6 +109,9 @@ class ClientSocket {
   ssize_t send_parts(std::span<iovec> parts) const;
   // If this is false, an epoll event follows.
   bool is_writable() const;
+  // The client's next send then fails, whereas the first one after an orderly close succeeds. Does nothing
+  // while replies are unsent, since a reset discards those.
+  void reset_at_close() const;
   // Without the limit, the kernel takes as many replies as its send buffer holds.
   void set_unsent_limit(bool is_limited) const;
 
