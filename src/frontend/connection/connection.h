@@ -81,7 +81,7 @@ class Connection final : private ClientChannel, private ReadAhead::Source {
   bool is_awaiting_remote() const { return state_ == Session::State::kAwaitsRemote; }
   bool is_blocked() const { return state_ == Session::State::kBlocked; }
 
-  void join_round(std::shared_ptr<const CloseMonitor::Round> round, TimePoint /*now*/) {
+  void join_round(std::shared_ptr<const CloseMonitor::Round> round) {
     read_ahead_.join_round(std::move(round));
   }
   bool is_in_round() const { return read_ahead_.is_in_round(); }

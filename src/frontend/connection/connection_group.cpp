@@ -290,7 +290,7 @@ void ConnectionGroup::join_round(const std::shared_ptr<const CloseMonitor::Round
   worker_.collect_events();
   const TimePoint now = Clock::now();
   const auto add_participant = [&](Entry& entry) {
-    entry.connection.join_round(round, now);
+    entry.connection.join_round(round);
     runnable_entries_.remove_element(entry);
     schedule_connection(entry, now);
   };

@@ -9,7 +9,7 @@ namespace {
 
 using Context = ControlLoop::Context;
 
-// A connection that sends a chain for longer is closed.
+// A held connection finishes its chain, and is closed if that takes longer.
 constexpr Duration kMaxDownloadWait = std::chrono::milliseconds(50);
 
 // At the new home, a write could replace that chain before the connection arrives.
@@ -40,10 +40,8 @@ Result<> hold_tenant_clients(ControlLoop& control, const std::string& tenant) {
     Result<bool> is_idle = poll_held_endpoints({&endpoint}, hold_time);
     if (is_idle != true) return is_idle;
     if (hold_time < kMaxDownloadWait &&
-        std::ranges::any_of(endpoint.save_connections().connections, is_sending_chain)) {
-      endpoint.set_held(is_held = false);
+        std::ranges::any_of(endpoint.save_connections().connections, is_sending_chain))
       return false;
-    }
     endpoint.freeze_connections();
     return true;
   };
