@@ -72,8 +72,18 @@ void CommandExecutor::execute_mutation(const Operation& operation, OperationResu
     }
     if (lookup.state == Lookup::State::kNeedsRead) return;
     Decision decision{result};
-    decide_command(operation, lookup, decision);
+    UpdateTarget& target = store_.get_update_target();
+    if (target.has_hash(operation.hash) && lookup.state == Lookup::State::kAbsent &&
+        is_conditional_overwrite(operation) &&
+        target.find_item(operation, store_.get_log().get_first_live_sequence(), context_.unix_now,
+                         result.item)) [[unlikely]] {
+      decide_action(operation, /*is_found=*/true, context_.unix_now, store_.get_max_value_bytes(),
+                    number_buffer_, decision);
+    } else {
+      decide_command(operation, lookup, decision);
+    }
     if (try_apply_without_write(operation, lookup, decision)) {
+      target.remove_item(operation.hash);
       guard.unlock();
       return finish_command(operation, lookup, decision);
     }
@@ -85,6 +95,7 @@ void CommandExecutor::execute_mutation(const Operation& operation, OperationResu
         lookup.state == Lookup::State::kUnreadable) {
       writer_.remove_entry(operation, lookup, Cause::kLenderLost);
     }
+    if (write_status == WriteStatus::kDone) target.remove_item(operation.hash);
     guard.unlock();
     if (context_.thread.replaced_entries.size() == ThreadState::kMaxReplacedEntryCount)
       store_.account_replaced_entries(context_.thread);

@@ -137,6 +137,41 @@ TEST(LargeValueTest, AValueOfHalfTheTenantIsReadAfterItsSet) {
   }
 }
 
+TEST(LargeValueTest, AValueOfHalfTheTenantIsReplacedAndSwapped) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  const uint32_t value_bytes = harness.get_cache().get_max_value_bytes();
+  client.set("key", make_value(0, value_bytes));
+  const Reply replaced = client.execute_operation(
+      {.opcode = Opcode::kReplace, .key = "key", .value = make_value(1, value_bytes)});
+  ASSERT_EQ(replaced.status, Status::kOk);
+  const OperationOptions options{.expected_cas = replaced.cas};
+  const std::string value = make_value(2, value_bytes);
+  const Operation swap{.opcode = Opcode::kSet, .key = "key", .value = value, .options = &options};
+  EXPECT_EQ(client.execute_operation(swap).status, Status::kOk);
+  EXPECT_EQ(client.execute_operation(swap).status, Status::kCasMismatch);
+  EXPECT_TRUE(client.get("key") == value);
+}
+
+TEST(LargeValueTest, AReplaceThatEvictsItsItemIsRefusedOnlyAfterADeleteAFlushOrTheExpiry) {
+  enum class Event : uint8_t { kGet, kDelete, kFlush, kExpiry };
+  for (const Event event : {Event::kGet, Event::kDelete, Event::kFlush, Event::kExpiry}) {
+    SCOPED_TRACE(static_cast<int>(event));
+    CacheHarness harness(kOptions);
+    TestClient client(harness);
+    const uint32_t value_bytes = harness.get_cache().get_max_value_bytes();
+    store_range(client, 0, 1, value_bytes, /*expiry=*/10);
+    SlowClient writer(harness, 0, Opcode::kReplace);
+    writer.upload_bytes(make_value(1, value_bytes), value_bytes);
+    ASSERT_EQ(client.get(make_key(0)), std::nullopt);
+    if (event == Event::kDelete) client.execute_operation({.opcode = Opcode::kDelete, .key = make_key(0)});
+    if (event == Event::kFlush) client.flush_items();
+    if (event == Event::kExpiry) harness.advance_time(std::chrono::seconds(10));
+    EXPECT_EQ(writer.finish_upload(Opcode::kReplace),
+              event == Event::kGet ? Status::kOk : Status::kNotStored);
+  }
+}
+
 TEST(LargeValueTest, AValueCanBeLargerThanTheLocalPages) {
   CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
   harness.get_cache().set_max_value_bytes(5 * kMiB);

@@ -78,6 +78,12 @@ inline bool is_concatenation(const Operation& operation) {
   return operation.opcode == Opcode::kAppend || operation.opcode == Opcode::kPrepend;
 }
 
+// True for `replace` and `cas`, which need an existing item and none of its value.
+inline bool is_conditional_overwrite(const Operation& operation) {
+  return operation.opcode == Opcode::kReplace ||
+         (operation.opcode == Opcode::kSet && compares_cas_token(operation));
+}
+
 // True if the operation reads the bytes of a large value, and not just the item's other fields.
 inline bool needs_current_value(const Operation& operation) {
   if (is_concatenation(operation)) return true;

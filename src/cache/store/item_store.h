@@ -29,6 +29,7 @@
 #include "cache/store/promotion_budget.h"
 #include "cache/store/recent_misses.h"
 #include "cache/store/thread_state.h"
+#include "cache/store/update_target.h"
 
 namespace memtide {
 
@@ -55,6 +56,7 @@ class ItemStore {
   CurveEstimator& get_estimator() { return estimator_; }
   AccessTimes& get_access_times() { return access_times_; }
   RecentMisses& get_recent_misses() { return recent_misses_; }
+  UpdateTarget& get_update_target() { return update_target_; }
   PromotionBudget& get_promotion_budget() { return promotion_budget_; }
   const RemovalSample& get_removals() const { return removals_; }
   ValueCompressor& get_compressor() { return compressor_; }
@@ -246,6 +248,7 @@ class ItemStore {
   ValueCompressor compressor_;
   std::atomic<uint32_t> max_value_bytes_{0};
   std::vector<ThreadState> thread_states_;  // The workers', the jobs', and then maintenance's.
+  UpdateTarget update_target_;
   std::mutex flush_mutex_;
   std::atomic<UnixSeconds> flush_time_{kNoFlush};
 };

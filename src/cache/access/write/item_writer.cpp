@@ -330,6 +330,7 @@ Status ItemWriter::prepare_retry(Write& write, WriteStatus status) {
 
 Status ItemWriter::fail_write(const Operation& operation) {
   const std::scoped_lock guard(store_.get_index().get_lock(operation.hash));
+  store_.get_update_target().remove_item(operation.hash);
   Item item;
   remove_entry(operation, finder_.search_buckets(operation, /*is_locked=*/true, item), Cause::kDeleted);
   thread_.add_count(Counter::kStoreFailures);

@@ -9,6 +9,25 @@
 #include "cache/space/space_manager.h"
 
 namespace memtide {
+namespace {
+
+// A value of over this share of the local slots may not fit beside the one that it replaces.
+constexpr double kMinDisplacingShare = 0.25;
+
+// Requires the key's lock.
+void record_update_target(ItemStore& store, const Operation& operation) {
+  const uint64_t first_live_sequence = store.get_log().get_first_live_sequence();
+  for (Candidates candidates = store.get_index().find_candidates(operation.hash); candidates.find_next();) {
+    if (!candidates.get_entry().is_chain()) continue;
+    Chain& chain = store.get_chain(candidates.get_entry());
+    if (chain.key != operation.key || store.is_lost(chain)) continue;
+    Item item;
+    decode_chain(chain, item);
+    store.get_update_target().record_item(operation.hash, item, first_live_sequence);
+  }
+}
+
+}  // namespace
 
 bool PartialValueWriter::start_partial_value(PartialValue& partial_value, const Operation& operation) {
   partial_value.chain_ = store_.create_chain(operation.key, operation.hash);
@@ -17,6 +36,10 @@ bool PartialValueWriter::start_partial_value(PartialValue& partial_value, const 
   partial_value.chain_->update_bytes = is_concatenation(operation) || operation.opcode == Opcode::kReplace
                                            ? partial_value.get_total_bytes()
                                            : 0;
+  if (is_conditional_overwrite(operation) &&
+      partial_value.get_total_bytes() >
+          kMinDisplacingShare * static_cast<double>(store_.get_local_data_bytes()))
+    record_update_target(store_, operation);
   Candidates candidates = store_.get_index().find_candidates(operation.hash);
   const IndexEntry entry =
       classify_write(context_, operation, candidates.find_next() ? candidates.get_entry() : IndexEntry{});
