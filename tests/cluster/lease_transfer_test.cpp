@@ -1,6 +1,7 @@
 // The first tenant of server 1 borrows at server 0, has replicas at server 2, and moves to the second tenant
 // of another server.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/cluster/scripted_fleet.h"
 
@@ -144,6 +145,19 @@ TEST_F(LeaseTransferTest, ADestinationLearnsWhichLenderItCannotReach) {
   move_tenant();
   EXPECT_EQ(count_pages(), kPageCount);
   expect_exact_ownership();
+}
+
+// A known issue: the tenant's pause ends before the outage, which is shorter than the lease term.
+TEST_F(LeaseTransferTest, ALenderThatFallsSilentAtTheCommitKeepsThePages) {
+  authorize_move();
+  commit_move();
+  filter_control = [&](const wire::Control& message) { return message.lender() != get_incarnation(kLender); };
+  ASSERT_TRUE(claim_leases());
+  run_for(kClaimTimeout + 500ms);
+  filter_control = [](const wire::Control&) { return true; };
+  run_for(2s);
+  ASSERT_EQ(get_status(kReplicaHost).counters.moved_pages, kPageCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_pages(), kPageCount), "count_pages");
 }
 
 // The first tenant of the lender leaves, and the second one has no page to spare.

@@ -15,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kSilentWait = std::chrono::seconds(1);
 
 // A server's name and a tenant's.
 using TenantLocation = std::pair<std::string, std::string>;
@@ -135,11 +136,15 @@ MoveLosses::MoveLosses(const ClientOptions& client, const FleetStatus& fleet, co
       borrowers_(list_members(fleet), source.node, source.status, client.http.timeout) {}
 
 std::string MoveLosses::record_losses(const json& moves, Duration timeout, json& result) {
-  const TimePoint deadline = Clock::now() + timeout;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + timeout;
   for (const RunningServer* server : list_changed_servers(fleet_, source_, moves)) {
-    while (fetch_status(client_, server->node).value_or(json::object()).value("reloading", false) &&
-           Clock::now() < deadline)
-      std::this_thread::sleep_for(kPollInterval);
+    for (bool has_printed = client_.prints_json; Clock::now() < deadline;
+         std::this_thread::sleep_for(kPollInterval)) {
+      if (!fetch_status(client_, server->node).value_or(json::object()).value("reloading", false)) break;
+      if (Clock::now() >= start_time + kSilentWait && !std::exchange(has_printed, true))
+        print_progress(server->node, "waits until the tenant's pages have been vacated");
+    }
   }
   LostItems items = borrowers_.count_lost_items();
   const TenantHomes homes = list_affected_tenants(fleet_, source_, moves);
