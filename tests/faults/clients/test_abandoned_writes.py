@@ -527,3 +527,23 @@ def test_half_closing_clients_lose_no_item_and_share_no_lock(server):
     with HistoryRun(address, keys=100, clients=6, pipeline=2, half_close_percent=20,
                     no_losses=True, no_ttls=True, filler_percent=0) as history:
         history.wait_for_count("half_closed_batches", 1000)
+
+
+@pytest.mark.xfail(reason="the write lies further back than the server reads ahead",
+                   raises=pytest.fail.Exception, strict=True)
+def test_retry_follows_a_write_beyond_the_read_ahead(fleet):
+    tenant = RemoteTenant(fleet, trading={"lease_term": "20s"}, max_buffered="4MiB")
+    key = next(iter(tenant.store_remote_items())).encode()
+    client, retry = TextConnection(tenant.endpoint), TextConnection(tenant.endpoint)
+    tenant.lender.pause()
+    client.send_bytes(b"mg %s v q\r\n" % key + b"".join(b"md %d q\r\n" % index for index in range(12_000))
+                      + format_store(b"key", b"old", b" noreply"))
+    client.socket.shutdown(socket.SHUT_WR)
+    wait_until(lambda: retry.get_statistic("memtide_pending_writes") > 5000, "a full table")
+    retry.send_bytes(format_store(b"key", b"new"))
+    select.select([retry.socket], [], [], 5)  # It has no reply if it waits for the earlier write.
+    tenant.lender.send_signal(signal.SIGCONT)
+    assert retry.read_line() == b"STORED"
+    wait_for_closes(retry)
+    if retry.get_value(b"key") == b"old":
+        pytest.fail("the abandoned write has replaced its retry")
