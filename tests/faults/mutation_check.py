@@ -235,7 +235,7 @@ MUTATIONS = [
     Mutation("wait for a source with an earlier address", "src/server/placement/placement_manager.cpp",
              "std::erase_if(members, std::not_fn(is_source));",
              "if (std::ranges::any_of(control_.run_task([](const Context& context) {"
-             " return context.tracker.get_forgotten_members(); }), is_source)) return std::nullopt;"
+             " return context.tracker.get_forgotten_members(); }), is_source)) { return std::nullopt; }"
              " std::erase_if(members, std::not_fn(is_source));",
              ["test_undecided_moves.py", "test_placement_campaign.py"]),
     Mutation("abort for a forgotten source", "src/migration/move/move_destination.cpp",

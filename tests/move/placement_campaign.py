@@ -225,6 +225,10 @@ class Campaign:
         return min(self.random.sample(self.machines, len(self.machines)),
                    key=lambda machine: len(machine.server.config["tenant"]))
 
+    def draw_backup(self) -> dict[Path, bytes] | None:
+        """For restart_server: the current state directory, or an empty one."""
+        return None if self.random.randrange(2) == 0 else {}
+
     def clear_machine(self, machine: Machine, *excluded: Machine) -> None:
         for tenant in TENANTS:
             if self.list_homes(tenant) == [machine]:
@@ -329,13 +333,13 @@ class Campaign:
         arrival_count = destination.server.read_log().count("tenant_arrived")
         self.heal_fleet(source)
         assert destination.server.read_log().count("tenant_arrived") == arrival_count, "an aborted move has arrived"
-        self.restart_server(source, self.random.choice([None, {}]))
+        self.restart_server(source, self.draw_backup())
 
     def crash_source(self, tenant: str) -> None:
         with self.hold_move(tenant) as (source, _):
             source.server.kill()
         source.heal_links()
-        self.restart_server(source, self.random.choice([None, {}]), is_cut_off=self.random.random() < 0.5)
+        self.restart_server(source, self.draw_backup(), is_cut_off=self.random.random() < 0.5)
 
     def run_episodes(self) -> None:
         """Runs each kind once, in a random order."""
