@@ -20,6 +20,8 @@ That leaves one path: announce a move, then move the shard "back" with a new sec
 
 ## Forwarding
 
+This describes 0.4.0. [The admission](forwarding-admission.md) and [the order of requests](bug-w109-old-address-order.md) have changed since.
+
 | Option | Result |
 | --- | --- |
 | Connect to the tenant's new port as a client | `allow` would see the forwarder, and a session could not continue within a request or a login |

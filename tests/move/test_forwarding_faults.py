@@ -9,6 +9,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from move.interrupted_moves import MovingFleet
 from support.certificates import issue_certificate, make_client_context
 from support.fleet import split_address
 from support.moves import count_forwarded_connections, move_tenant, start_pair
@@ -112,6 +113,44 @@ def test_writes_keep_their_order_after_a_move_back_to_a_restarted_source(fleet):
                 time.sleep(CLIENT_TIMEOUT_SECONDS)
         assert first.read_line() == second.read_line() == b"STORED"
         assert second.get_value(b"cart") == b"new"
+
+
+class ReorderedWrites(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ReorderedWrites, reason="only the first queued Unix connection can be dated")
+def test_write_of_a_queued_unix_connection_precedes_a_later_one(socket_path, fleet):
+    source, destination = start_pair(fleet, unix_socket=socket_path)
+    move_tenant("carts", source, destination)
+    retry = Writer(socket_path, None, has_login=False, is_pooled=True).connection
+    with inject_fault("paused source", source, destination):
+        queued = [TextConnection(socket_path) for _ in range(2)]
+        for client, value in ((queued[1], b"old"), (retry, b"new")):
+            client.send_bytes(format_store(b"cart", value))
+            time.sleep(CLIENT_TIMEOUT_SECONDS)
+    assert queued[1].read_line() == retry.read_line() == b"STORED"
+    if retry.get_value(b"cart") != b"new":
+        raise ReorderedWrites
+
+
+@pytest.mark.xfail(strict=False, raises=ReorderedWrites, reason="the backlog would not drain at one write a round trip")
+def test_dense_writes_of_a_pause_keep_their_order_on_a_slow_link(tmp_path):
+    with MovingFleet(tmp_path, lease_term_seconds=20) as fleet:
+        fleet.start()
+        source, destination = fleet.servers[:2]
+        assert fleet.try_move(source, destination)
+        clients = [Writer(source.get_endpoint("carts"), None, has_login=False, is_pooled=True).connection
+                   for _ in range(60)]
+        with fleet.proxy.inject_fault(fleet.get_inbound_links(destination), delay_ms=20):
+            with inject_fault("paused source", source, destination):
+                for client in reversed(clients):
+                    client.send_bytes(b"ma counter N0 J0 v\r\n")
+                    time.sleep(0.01)
+            counts = [int(client.read_meta_value()) for client in reversed(clients)]
+    assert sorted(counts) == list(range(len(clients)))
+    if counts != sorted(counts):
+        raise ReorderedWrites
 
 
 def run_gets(endpoint, clients, timeout):

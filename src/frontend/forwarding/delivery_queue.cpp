@@ -166,7 +166,7 @@ void DeliveryQueue::add_delay_barrier(uint64_t id, TimePoint arrival_time, bool 
 // Each wait delays the requests behind it, which others then wait for. So the queue drains only if a wait
 // releases more arrivals than it lasts.
 Duration DeliveryQueue::get_parallel_interval() const {
-  return std::max(kMinRetryDelay, 2 * mean_wait_time_);
+  return std::max(kMinRetryDelay, 3 * mean_wait_time_ / 2);
 }
 
 void DeliveryQueue::record_connect(uint64_t id) {
