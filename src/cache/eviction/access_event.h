@@ -28,6 +28,8 @@ struct EpochSummary {
   EvictionEpoch epoch = 0;
   int64_t horizon = 0;          // `epoch` minus the earliest deadline of any segment.
   uint64_t capacity_bytes = 0;  // The item_bytes that both tiers hold, plus their free space.
+  // Below 1 while the local tier evicts what its link cannot take, and so sooner than at `horizon`.
+  double local_horizon_share = 1;
 };
 
 }  // namespace memtide::eviction

@@ -37,7 +37,8 @@ void EvictionPolicy::advance_epoch(const EpochSummary& summary) {
 
   const int lru_lifetime = std::min(table_.get_lru_lifetime(), kMaxHorizon);
   const bool is_fallback = summary.epoch < fallback_end_epoch_ || requires_lru_;
-  const bool has_single_reads = table_.get_single_read_detector().finish_epoch() && !is_fallback;
+  const bool has_single_reads =
+      table_.get_single_read_detector().finish_epoch(summary.local_horizon_share) && !is_fallback;
   const bool uses_lru = is_fallback || has_single_reads || lru_lifetime == kMaxHorizon;
   publish_rules(uses_lru ? LifetimePlan{} : plan_lifetimes(table_.get_histograms(), lru_lifetime),
                 lru_lifetime, summary.horizon);

@@ -3,6 +3,7 @@
 // learn that. Not thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "cache/eviction/item_class.h"
@@ -19,15 +20,16 @@ class SingleReadDetector {
   // The class and the age are those before the read, which may have missed.
   void record_read(ItemClass item_class, int age, double weight) {
     if (item_class == kReadLater) second_read_weight_ += weight;
-    if (item_class != kWritten || age < kMinSingleReadAge || age >= kEpochsPerTurnover) return;
+    if (item_class != kWritten || age < min_age_ || age >= kEpochsPerTurnover) return;
     has_read_ = true;
     recent_read_weight_ += weight;
     first_read_weight_ += weight;
     sample_count_ += 1;
   }
 
-  // Returns true if most new items get a late first read, and few a second.
-  bool finish_epoch() {
+  // Returns true if most new items get a late first read, and few a second. See EpochSummary for the share.
+  bool finish_epoch(double local_horizon_share) {
+    min_age_ = std::max(2, static_cast<int>(kMinSingleReadAge * local_horizon_share));
     // One burst of reads says nothing about the items that are written after it.
     const bool is_steady = std::exchange(had_read_, has_read_) && has_read_;
     has_read_ = false;
@@ -46,6 +48,7 @@ class SingleReadDetector {
   }
 
  private:
+  int min_age_ = kMinSingleReadAge;  // Of a late read.
   // A late first read, in this epoch and in the previous one.
   bool has_read_ = false;
   bool had_read_ = false;

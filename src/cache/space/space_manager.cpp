@@ -262,7 +262,10 @@ void SpaceManager::advance_epoch(const SpaceSnapshot& snapshot) {
       subtract_saturating(store_.get_live_bytes() + (entry_count * kIndexBytesPerEntry),
                           tag_count * kSealTagBytes) +
       (free_count * store_.get_geometry().segment_bytes);
-  store_.get_policy().advance_epoch({time.epoch, time.get_horizon(), capacity_bytes});
+  const double local_horizon_share = now_ < bypass_.time + kTurnoverDuration
+                                         ? std::min(1.0, 1.0 * snapshot.local_count / snapshot.capacity_count)
+                                         : 1;
+  store_.get_policy().advance_epoch({time.epoch, time.get_horizon(), capacity_bytes, local_horizon_share});
 }
 
 // Each further job that copies needs spare slots. Writers get those back if no job can replace them, and a
