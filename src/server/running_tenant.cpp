@@ -47,6 +47,7 @@ void RunningTenant::apply_endpoint_config(const TenantConfig& config,
   managed_->apply_config(config);
   if (!endpoint_) {
     endpoint_ = resources_.frontend.open_endpoint(config, managed_->get_cache());
+    endpoint_->set_ticket_keys(std::exchange(inherited_ticket_keys_, {}));
   } else if (config != endpoint_config_) {
     endpoint_->update_config(config);
   }

@@ -44,6 +44,8 @@ class RunningTenant {
   // Opens or updates the endpoint, unless it already has `config`. `warmer` is the previous program's
   // save_warmer.
   void apply_endpoint_config(const TenantConfig& config, const std::optional<SavedWarmer>& warmer = {});
+  // For the endpoint that apply_endpoint_config will open. See TenantEndpoint::set_ticket_keys.
+  void inherit_ticket_keys(std::string keys) { inherited_ticket_keys_ = std::move(keys); }
   // See TenantEndpoint::release_addresses.
   void release_addresses(const ListeningSockets& next);
   // No other tenant may have any of `sockets`. Requires an open endpoint, unless they are unchanged.
@@ -80,6 +82,7 @@ class RunningTenant {
   std::unique_ptr<TenantEndpoint> endpoint_;
   std::unique_ptr<TenantWarming> warming_;
   TenantConfig endpoint_config_;
+  std::string inherited_ticket_keys_;
   ListeningSockets sockets_;
 };
 

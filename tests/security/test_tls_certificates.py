@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from support.certificates import issue_certificate, make_client_context
 from support.fleet import make_tenant
+from support.moves import add_server, move_tenant
 from support.processes import run_memtide, wait_until
 from support.programs import upgrade_server
 from support.text_connection import TextConnection
@@ -132,6 +133,21 @@ def test_session_resumes_after_an_upgrade(start_tls_server, tmp_path, authority,
     session = open_connection(server, context).socket.session
     upgrade_server(server)
     assert open_connection(server, context, session).socket.session_reused
+
+
+def test_session_resumes_after_a_move_unless_the_certificate_differs(fleet, tmp_path, authority, server_certificate,
+                                                                     client_context):
+    source = add_server(fleet, "source", make_tenant("carts", "16MiB", **server_certificate.get_tenant_keys()))
+    destination = add_server(fleet, "destination")
+    fleet.start()
+    session = open_connection(source, client_context).socket.session
+    for endpoint in (move_tenant("carts", source, destination), source.get_endpoint("carts")):
+        assert TextConnection(endpoint, tls=client_context, tls_session=session).socket.session_reused
+
+    issue_certificate(tmp_path, "server", issuer=authority)
+    source.apply_config()
+    move_tenant("carts", destination, source)
+    assert not open_connection(source, client_context, session).socket.session_reused
 
 
 def test_session_resumes_only_at_its_tenant(start_tls_server, server_certificate, client_context):

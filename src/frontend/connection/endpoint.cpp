@@ -122,9 +122,8 @@ SavedEndpoint Endpoint::save_connections() const {
   SavedEndpoint saved{.accepted_count = tenant_.accepted_connections.get_value(),
                       .recent_deletes = tenant_.recent_deletes.save_entries(),
                       .flush_time = tenant_.recent_deletes.get_flush_time(),
-                      .start_time = tenant_.start_time};
-  if (const auto& context = listener_.get_policy()->get_tls_context())
-    saved.ticket_keys = context->get_ticket_keys();
+                      .start_time = tenant_.start_time,
+                      .ticket_keys = get_ticket_keys()};
   saved.connections.reserve(tenant_.count_open_connections());
   for (const auto& group : groups_) group->save_connections(saved.connections);
   return saved;
@@ -138,8 +137,7 @@ void Endpoint::restore_connections(const SavedEndpoint& saved) {
         std::ranges::max_element(saved.connections, {}, &SavedConnection::arrival_time)->arrival_time;
   set_held(true);
   allow_saved_writes();  // Nothing may execute yet.
-  if (const auto& context = listener_.get_policy()->get_tls_context())
-    context->set_ticket_keys(saved.ticket_keys);
+  set_ticket_keys(saved.ticket_keys);
   tenant_.start_time = saved.start_time.value_or(tenant_.start_time);
   tenant_.accepted_connections.add(saved.accepted_count);
   tenant_.recent_deletes.restore_entries(saved.recent_deletes);
@@ -149,6 +147,15 @@ void Endpoint::restore_connections(const SavedEndpoint& saved) {
     if (auto stream = listener_.adopt_connection(saved.connections[index], worker_index))
       groups_[worker_index]->restore_connection(std::move(stream), saved.connections[index]);
   }
+}
+
+std::string Endpoint::get_ticket_keys() const {
+  const auto& context = listener_.get_policy()->get_tls_context();
+  return context ? context->get_ticket_keys() : "";
+}
+
+void Endpoint::set_ticket_keys(const std::string& keys) {
+  if (const auto& context = listener_.get_policy()->get_tls_context()) context->set_ticket_keys(keys);
 }
 
 void Endpoint::add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) {

@@ -46,6 +46,8 @@ class Endpoint final : public TenantEndpoint {
   void freeze_connections() override;
   SavedEndpoint save_connections() const override;
   void restore_connections(const SavedEndpoint& saved) override;
+  std::string get_ticket_keys() const override;
+  void set_ticket_keys(const std::string& keys) override;
   void add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) override;
   void wait_for_forwarded_connections() override;
   bool admits_forwarded_client(int descriptor, const ForwardedClient& client) const override;

@@ -73,6 +73,11 @@ class TenantEndpoint {
   // For a new endpoint, which is then held. Give it its sockets before the hold ends.
   virtual void restore_connections(const SavedEndpoint& saved) = 0;
 
+  // See TlsServerContext. The keys are empty without TLS. Neither may overlap with update_config, and the
+  // second requires that the endpoint has had no socket or forwarded connection.
+  virtual std::string get_ticket_keys() const = 0;
+  virtual void set_ticket_keys(const std::string& keys) = 0;
+
   // Takes a connection from the tenant's old address, sends `greeting` on it, and serves it as that of
   // `client`. Does not wait.
   virtual void add_forwarded_connection(int descriptor, ForwardedClient client, std::string greeting) = 0;

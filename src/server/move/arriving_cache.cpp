@@ -78,8 +78,10 @@ class ArrivingCache final : public ArrivingTenant {
     const std::vector<std::string_view> parts(manifest_parts.begin(), manifest_parts.end());
     return TenantManifest::open_manifest(parts)
         .and_then([&](const TenantManifest& manifest) {
-          return control_.run_task(
-              [&](const Context&) { return managed_->restore_arrival(manifest, relocation); });
+          return control_.run_task([&](const Context& context) {
+            context.tenants.find_tenant(name_)->inherit_ticket_keys(state.ticket_keys);
+            return managed_->restore_arrival(manifest, relocation);
+          });
         })
         .and_then([&](std::future<void> completion) {
           completion_ = std::move(completion);

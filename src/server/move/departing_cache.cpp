@@ -69,9 +69,10 @@ class DepartingCache final : public DepartingTenant {
         snapshot.changes = std::move(round.changes);
         snapshot.remaining_steps = std::move(round.remaining_indexes);
         snapshot.manifest_parts = managed_.save_manifest();
-        snapshot.state = encode_state(TenantSnapshotState{copier_.get_page_positions(), status.reserved_pages,
-                                                          status.reservation_remaining,
-                                                          context.tracker.list_lenders(id_)});
+        const TenantEndpoint& endpoint = context.tenants.find_tenant(managed_.get_name())->get_endpoint();
+        snapshot.state = encode_state(TenantSnapshotState{
+            copier_.get_page_positions(), status.reserved_pages, status.reservation_remaining,
+            context.tracker.list_lenders(id_), endpoint.get_ticket_keys()});
         snapshot.page_count = copier_.get_image_page_count();
         snapshot.item_count = managed_.get_cache()->get_usage(context.now).item_count;
       };

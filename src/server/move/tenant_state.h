@@ -25,12 +25,15 @@ struct TenantDescription {
 };
 
 struct TenantSnapshotState {
-  void visit_state(auto& visit) { visit(page_positions, reserved_pages, reservation_remaining, lenders); }
+  void visit_state(auto& visit) {
+    visit(page_positions, reserved_pages, reservation_remaining, lenders, ticket_keys);
+  }
 
   SlotCopier::PagePositions page_positions;
   uint32_t reserved_pages = 0;
   Duration reservation_remaining{};
-  std::vector<NodeIdentity> lenders;  // Empty from release 0.4.0.
+  std::vector<NodeIdentity> lenders;  // These two are empty from release 0.4.0.
+  std::string ticket_keys;
 };
 
 // Throws if the tracker has no such tenant.
