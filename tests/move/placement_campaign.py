@@ -157,6 +157,22 @@ class Campaign:
         self.checker.remove_addresses(lambda endpoint: endpoint[0] == machine.host and endpoint not in kept)
         self.run_command(machine, "stop-forwarding")
 
+    def forget_server(self, name: str) -> None:
+        """A later record of that server, which gossip is still spreading, would outlast a single command."""
+        def find_listing_machine() -> Machine | None:
+            for machine in self.list_running():
+                document = machine.server.get_json("/v1/members")
+                if any(member["node"] == name for member in document["members"] + document["former_members"]):
+                    return machine
+            return None
+
+        def try_forget() -> bool:
+            if machine := find_listing_machine():
+                self.run_command(machine, "forget", name, expected_code=None)
+            return machine is None and find_listing_machine() is None
+
+        wait_until(try_forget, f"the end of the records of {name}")
+
     def heal_fleet(self, *unused: Machine) -> None:
         """Starts every server but `unused`. A shard that has lost its settings gets a table, as in the runbook."""
         for machine in self.machines:
@@ -277,7 +293,7 @@ class Campaign:
         origin.server.replace_state_files({})
         origin.server.start_without_seeds()
         self.check_homes()
-        self.run_command(self.random.choice(self.list_running(origin)), "forget", previous_name)
+        self.forget_server(previous_name)
         self.heal_fleet()
 
     def replace_home(self, tenant: str) -> None:
@@ -329,7 +345,7 @@ class Campaign:
         for name in TENANTS:
             self.wait_for_seeds(name, *self.list_homes(name))
         source.server.stop()
-        self.run_command(self.random.choice(self.list_running()), "forget", source.server.name)
+        self.forget_server(source.server.name)
         arrival_count = destination.server.read_log().count("tenant_arrived")
         self.heal_fleet(source)
         assert destination.server.read_log().count("tenant_arrived") == arrival_count, "an aborted move has arrived"
