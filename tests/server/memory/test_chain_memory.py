@@ -34,7 +34,7 @@ def test_borrowing_stays_within_an_accepted_memory_limit(fleet):
     limit_bytes = 38 * MIB
     home = fleet.add_server("home", make_tenant("shop", "8MiB", max_buffered="4MiB", compression="off"),
                             node={"worker_threads": 1}, trading={"read_timeout": "10s"})
-    fleet.add_server("lender", make_tenant("archive", "256MiB", floor="8MiB")).start()
+    fleet.add_server("lender", make_tenant("archive", "256MiB", floor="8MiB")).start_without_seeds()
     replace_cgroup_files(fleet.directory, {"memory.max": f"{limit_bytes}\n"})
     fleet.start()
     home.post_reservation("shop", "240MiB", "1h")
