@@ -11,6 +11,8 @@ It also does so at a host that is penalized as slow or congested, which was refu
 **A wrong guess.** A test counted twice the expected promotions, and I suspected repeated requests. The simulator's cache had given the emptied pages new replicas, which the real one does not.
 
 **Cost.** A lender that is silent for 0.5 s loses its replicated pages to their hosts even if the tenant has spare ones, and those pages are then replicated again.
+An independent tester (a model) measured that with a reservation: a pause of 1 s lowered the survival share to 0.70 to 0.88 for about 2 s, and another lender's crash in that time lost 2% to 4% of the items
+in three of four runs, against none of four before. Keeping the former first copy as the new replica would close that gap, and was not tried.
 
 **Tests.** `TheReplicasOfAnUnreachableRackArePromotedAlthoughTheTenantHasSparePages` and `*AtACongestedHost`.
 
