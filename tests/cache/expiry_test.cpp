@@ -1,4 +1,5 @@
 // Expired items become empty memory without being read, and before live items are evicted.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/cache/numbered_items.h"
@@ -147,6 +148,19 @@ TEST(ExpiryTest, FewLargeRemoteItemsExpireOnTimeAmongSmallOnes) {
     EXPECT_EQ(harness.get_usage().item_count,
               (kLargeCount * (kSmallPerLarge + 1)) - (second * kLargeCount / 4));
   }
+}
+
+// Expected to fail (L117): a remote segment is scanned only once 1/64 of it has expired.
+TEST(ExpiryTest, RareSmallRemoteItemsExpireOnTime) {
+  CacheHarness harness({.page_bytes = kMiB, .local_pages = 16, .remote_pages = 32});
+  TestClient client(harness);
+  constexpr uint32_t kItemCount = 100'000;
+  for (uint32_t index = 0; index < kItemCount; ++index)
+    store_range(client, index, 1, 200, index % 100 == 0 ? 1 + (index / 100 % 2) : 3600);
+  ASSERT_EQ(harness.get_usage().item_count, kItemCount);
+  pass_seconds(harness, 3);
+  const uint64_t item_count = harness.get_usage().item_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(item_count, kItemCount * 99 / 100), "item_count");
 }
 
 }  // namespace

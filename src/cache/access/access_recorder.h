@@ -47,18 +47,21 @@ class AccessRecorder {
                                                                 KeyEvent::Kind kind, const Item* item,
                                                                 IndexEntry entry, uint32_t unread_bytes,
                                                                 bool is_overwrite) {
-  // A plain value counts with the size that it will have when memory is short.
+  // A plain value counts with the size that it will have when memory is short. The curve decides which pages
+  // are sold, so it counts only on a saving that is certain.
   size_t value_bytes = 0;
+  size_t uncertain_bytes = 0;
   if (item != nullptr) {
     value_bytes = item->get_value_bytes();
-    if (!item->is_compressed &&
-        (item->chain == nullptr || !item->chain->has_recent_append(context_.unix_now)))
-      value_bytes = store_.get_compressor().estimate_stored_bytes(value_bytes);
+    if (!item->is_compressed) value_bytes = store_.get_compressor().estimate_stored_bytes(value_bytes);
+    if (!store_.get_compressor().has_current_estimates() ||
+        (item->chain != nullptr && item->chain->has_recent_append(context_.unix_now)))
+      uncertain_bytes = item->get_value_bytes() - value_bytes;
     value_bytes += unread_bytes;
   }
-  const bool is_curve_sample =
-      store_.get_estimator().is_sampled(operation.hash) ||
-      (item != nullptr && store_.get_estimator().is_sampled_by_size(operation.hash, value_bytes));
+  const bool is_curve_sample = store_.get_estimator().is_sampled(operation.hash) ||
+                               (item != nullptr && store_.get_estimator().is_sampled_by_size(
+                                                       operation.hash, value_bytes + uncertain_bytes));
   const bool concerns_policy = item == nullptr || !entry.is_empty();
   if (!is_curve_sample && !concerns_policy) return;
   const uint32_t item_bytes =
@@ -68,7 +71,7 @@ class AccessRecorder {
     const bool follows_miss =
         kind == KeyEvent::Kind::kStore && !is_overwrite && store_.get_recent_misses().has_key(operation.hash);
     thread_.key_events.push_back({.hash = operation.hash,
-                                  .item_bytes = item_bytes,
+                                  .item_bytes = item_bytes + static_cast<uint32_t>(uncertain_bytes),
                                   .expiry = expiry,
                                   .kind = kind,
                                   .is_update = operation.opcode > Opcode::kTouch,

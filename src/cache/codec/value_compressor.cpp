@@ -11,13 +11,9 @@ constexpr uint64_t kMaxRecentBytes = 2 * kMiB;
 }  // namespace
 
 void ValueCompressor::set_enabled(bool is_enabled) {
+  const std::scoped_lock lock(totals_mutex_);
   if (is_enabled_.exchange(is_enabled) == is_enabled) return;
   dictionaries_.start_generation();
-  reset_estimates();
-}
-
-void ValueCompressor::reset_estimates() {
-  const std::scoped_lock lock(totals_mutex_);
   recent_totals_ = {};
   for (std::atomic<uint8_t>& saving : savings_) saving = 0;
 }
@@ -45,14 +41,13 @@ bool ValueCompressor::decompress_hit(const ValueFrame& frame, char* destination)
              DecodedValueCache::Outcome::kMalformed;
 }
 
-void ValueCompressor::add_write_totals(const WriteTotalsBySize& totals, bool updates_estimates) {
+void ValueCompressor::add_write_totals(const WriteTotalsBySize& totals) {
   const std::scoped_lock lock(totals_mutex_);
   for (size_t size_class = 0; size_class < totals.size() && is_enabled(); ++size_class) {
     const WriteTotals& added = totals[size_class];
     if (added.plain_bytes == 0) continue;
     if (size_class <= get_size_class(kMaxDictionaryValueBytes))
       totals_ = {totals_.plain_bytes + added.plain_bytes, totals_.stored_bytes + added.stored_bytes};
-    if (!updates_estimates) continue;
     WriteTotals& recent = recent_totals_[size_class];
     const uint64_t divisor = recent.plain_bytes > kMaxRecentBytes ? 2 : 1;
     recent = {(recent.plain_bytes / divisor) + added.plain_bytes,

@@ -41,9 +41,7 @@ class ValueCompressor {
   // Likewise, through the process's DecodedValueCache.
   bool decompress_hit(const ValueFrame& frame, char* destination) const;
 
-  void add_write_totals(const WriteTotalsBySize& totals, bool updates_estimates = true);
-  // The estimates return to the plain sizes, until further totals are added.
-  void reset_estimates();
+  void add_write_totals(const WriteTotalsBySize& totals);
   // Cumulative, over the values whose size suits a dictionary.
   WriteTotals get_write_totals() const;
   // What a plain value will take once it is compressed, by the recent values of its size.
@@ -52,12 +50,18 @@ class ValueCompressor {
     const uint64_t saving = savings_[get_size_class(value_bytes)].load(std::memory_order_relaxed);
     return value_bytes - (value_bytes * saving / kSavingScale);
   }
+  // False while those values are older than the ones that are being written, and so can differ from them.
+  bool has_current_estimates() const { return has_current_estimates_.load(std::memory_order_relaxed); }
+  void set_current_estimates(bool are_current) {
+    if (are_current != has_current_estimates()) has_current_estimates_ = are_current;
+  }
 
   DictionaryTable& get_dictionaries() { return dictionaries_; }
   const DictionaryTable& get_dictionaries() const { return dictionaries_; }
 
   void visit_state(auto& visit) {
-    visit(savings_, is_enabled_, max_training_bytes_, dictionaries_, totals_, recent_totals_);
+    visit(savings_, is_enabled_, max_training_bytes_, dictionaries_, totals_, recent_totals_,
+          has_current_estimates_);
   }
 
  private:
@@ -65,6 +69,7 @@ class ValueCompressor {
 
   // Read by workers.
   std::array<std::atomic<uint8_t>, kSizeClassCount> savings_{};  // In units of 1 / kSavingScale.
+  std::atomic<bool> has_current_estimates_{false};
   std::atomic<bool> is_enabled_{false};
   std::atomic<uint64_t> max_training_bytes_{UINT64_MAX};
   DictionaryTable dictionaries_;

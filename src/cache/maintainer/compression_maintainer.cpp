@@ -42,9 +42,9 @@ CompressionStatus CompressionMaintainer::plan_work(const MaintenanceConditions& 
       store_.count_metadata_slots();
   is_needed_ = compressor.is_enabled() &&
                used_count >= kMaxPlainOccupancy * std::min(conditions.local_count, conditions.capacity_count);
-  // The savings of a backlog say nothing about the values that are being written.
-  const bool has_caught_up = is_needed_ && (has_caught_up_ || new_cursors_.empty() || conditions.is_evicting);
-  if (std::exchange(has_caught_up_, has_caught_up) && !has_caught_up) compressor.reset_estimates();
+  // Compression starts with a backlog, whose newest values it takes first only in an evicting tenant.
+  compressor.set_current_estimates(
+      is_needed_ && (compressor.has_current_estimates() || new_cursors_.empty() || conditions.is_evicting));
   const bool has_plain_values = had_plain_values_ || !new_cursors_.empty() ||
                                 std::ranges::any_of(started_cursors_, &Cursor::has_new_values);
   const bool has_cursor = !new_cursors_.empty() || !other_cursors_.empty() ||
@@ -106,10 +106,9 @@ MaintenanceStatus CompressionMaintainer::run_step(const MaintenanceConditions& c
 
   ItemCompressor compressor(store_, state, conditions, backoffs);
   const Progress progress = compress_records(cursor, compressor);
+  if (cursor.has_new_values) store_.get_compressor().add_write_totals(compressor.get_totals());
 
   lock.lock();
-  if (cursor.has_new_values)
-    store_.get_compressor().add_write_totals(compressor.get_totals(), has_caught_up_);
   if (dictionary_id == dictionary_id_) backoffs_ = backoffs;
   record_savings(compressor.get_totals());
   *started = cursor;

@@ -32,7 +32,7 @@ class CompressionMaintainer {
 
   void visit_state(auto& visit) {
     visit(open_segments_, new_cursors_, other_cursors_, backoffs_, dictionary_id_, is_needed_,
-          started_cursors_, has_caught_up_);
+          started_cursors_);
   }
 
  private:
@@ -69,7 +69,6 @@ class CompressionMaintainer {
   bool had_plain_values_ = false;      // In the latest step.
   ItemCompressor::Backoffs backoffs_;
   DictionaryId dictionary_id_ = 0;  // The active one, when all segments were last queued.
-  bool has_caught_up_ = true;       // With the newest values, since compression was last not needed.
   bool is_needed_ = false;
 };
 
