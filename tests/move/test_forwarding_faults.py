@@ -57,11 +57,7 @@ class Writer:
         return self.connection.read_line()
 
 
-@pytest.mark.parametrize("has_login", [False, True], ids=["no login", "login"])
-@pytest.mark.parametrize("transport", ["tcp", "tls", "unix"])
-@pytest.mark.parametrize("fault", ["paused source", "paused destination",
-                                   pytest.param("partition", marks=pytest.mark.own_network)])
-def test_timed_out_write_never_replaces_its_retry(socket_path, fleet, fault, transport, has_login):
+def start_moved_tenant(fleet, socket_path, transport, has_login):
     tenant_keys, tls = {}, None
     if transport == "tls":
         authority = issue_certificate(fleet.directory, "authority", is_authority=True)
@@ -72,8 +68,15 @@ def test_timed_out_write_never_replaces_its_retry(socket_path, fleet, fault, tra
         tenant_keys["password_file"] = "passwords"
     source, destination = start_pair(fleet, unix_socket=socket_path, **tenant_keys)
     endpoint = socket_path if transport == "unix" else source.get_endpoint("carts")
-    new_endpoint = move_tenant("carts", source, destination)
+    return source, destination, endpoint, move_tenant("carts", source, destination), tls
 
+
+@pytest.mark.parametrize("has_login", [False, True], ids=["no login", "login"])
+@pytest.mark.parametrize("transport", ["tcp", "tls", "unix"])
+@pytest.mark.parametrize("fault", ["paused source", "paused destination",
+                                   pytest.param("partition", marks=pytest.mark.own_network)])
+def test_timed_out_write_never_replaces_its_retry(socket_path, fleet, fault, transport, has_login):
+    source, destination, endpoint, new_endpoint, tls = start_moved_tenant(fleet, socket_path, transport, has_login)
     keys = []
     pooling = [(True, True)] if tls else [(True, True), (True, False), (False, True)]
     for value_bytes, is_closed, (is_first_pooled, is_retry_pooled) in itertools.product(
@@ -96,6 +99,19 @@ def test_timed_out_write_never_replaces_its_retry(socket_path, fleet, fault, tra
     wait_until(lambda: count_forwarded_connections(source) == 0, "the end of the abandoned connections")
     reader = Writer(new_endpoint, tls, has_login, is_pooled=True).connection
     assert [key for key in keys if reader.get_value(key) not in (b"new", None)] == []
+
+
+@pytest.mark.parametrize("transport, is_pooled", [("tls", True), ("tcp", False), ("unix", False)])
+def test_noreply_delete_before_a_close_takes_effect_after_a_pause(socket_path, fleet, transport, is_pooled):
+    source, destination, endpoint, _, tls = start_moved_tenant(fleet, socket_path, transport, has_login=True)
+    reader = Writer(endpoint, tls, has_login=True, is_pooled=True).connection
+    assert reader.send_request(format_store(b"cart", b"1")) == b"STORED"
+    writer = Writer(endpoint, tls, has_login=True, is_pooled=is_pooled)
+    with inject_fault("paused source", source, destination):
+        writer.send_request(b"delete cart noreply\r\n")
+        writer.connection.close()
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+    assert reader.send_request(b"delete cart\r\n") == b"NOT_FOUND"
 
 
 def test_writes_keep_their_order_after_a_move_back_to_a_restarted_source(fleet):
