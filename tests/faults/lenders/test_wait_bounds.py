@@ -56,7 +56,10 @@ def test_pipeline_waits_once_for_many_silent_lenders(fleet):
     assert home.get_metric("lender_suspicions_total") > 0
 
 
-def test_sets_on_a_full_link_wait_within_the_bound(fleet):
+# A loader's set waits for those of all other connections, which take 0.6 s to transfer.
+@pytest.mark.parametrize("retrieval, max_wait_seconds", [(b"mg absent q\r\n", 0.4), (b"", 2)],
+                         ids=["readers", "loaders"])
+def test_sets_on_a_full_link_wait_within_the_bound(fleet, retrieval, max_wait_seconds):
     home = fleet.add_server("home", make_tenant("shop", "64MiB"), trading={"max_bandwidth": "10MiB/s"})
     fleet.add_server("lender", make_tenant("archive", "512MiB", floor="8MiB"))
     fleet.start()
@@ -70,17 +73,21 @@ def test_sets_on_a_full_link_wait_within_the_bound(fleet):
         next_send_times = dict.fromkeys(clients, 0.0)
         start_seconds = {}  # Of the unanswered sets, by client.
         end_time = time.monotonic() + 6
+        reply_seconds = clock.seconds
         while (is_sending := time.monotonic() < end_time) or start_seconds:
             for client in clients:
                 if is_sending and client not in start_seconds and time.monotonic() >= next_send_times[client]:
                     next_send_times[client] = time.monotonic() + 0.2
                     start_seconds[client] = clock.seconds
-                    client.send_bytes(format_store(next(keys), value))
+                    client.send_bytes(retrieval + format_store(next(keys), value))
             clock.wait_for_tick()
             for client in list_readable_clients(clients):
                 assert client.read_line() == b"STORED"
                 del start_seconds[client]
-            assert all(clock.seconds - seconds < 0.4 for seconds in start_seconds.values()), "the wait is 200 ms"
+                reply_seconds = clock.seconds
+            assert all(clock.seconds - seconds < max_wait_seconds for seconds in start_seconds.values())
+            assert all(clock.seconds - max(seconds, reply_seconds) < 0.4 for seconds in start_seconds.values()), (
+                "the wait for any slot is 200 ms")
     assert clock.unresponsive_seconds < 0.4
 
 
