@@ -1,4 +1,5 @@
 // Compression as clients and the market see it. model_test.cpp covers it under races and faults.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/cache/numbered_items.h"
@@ -77,6 +78,24 @@ TEST(CompressionTest, AFastWriterWaitsForNoCompressionAndItsRowsAreCompressedLat
   EXPECT_GT(idle_usage.item_count, full_usage.item_count * 0.9);  // The dictionary has taken space.
   EXPECT_LT(idle_usage.live_bytes, kOptions.page_bytes * kOptions.local_pages * 3 / 4);
   EXPECT_EQ(count_row_hits(client, 1, 0, 20'000), idle_usage.item_count);
+}
+
+// Known issue: only a loader waits for compression. Maintenance runs only while the writer is blocked.
+TEST(CompressionTest, FastWritesThatFitOnlyCompressedAreKept) {
+  constexpr uint64_t kRowCount = 10'000;
+  const auto count_kept_rows = [](bool is_loader) {
+    CacheHarness harness(kOptions);
+    TestClient client(harness);
+    for (uint64_t index = 0; index < kRowCount; ++index) {
+      if (!is_loader) client.get("absent");
+      client.execute_operation(
+          {.opcode = Opcode::kSet, .key = make_row_key(index), .value = make_row(1, index)});
+    }
+    return count_row_hits(client, 1, 0, kRowCount);
+  };
+  ASSERT_EQ(count_kept_rows(/*is_loader=*/true), kRowCount);
+  const uint64_t kept_count = count_kept_rows(/*is_loader=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept_count, kRowCount), "kept_count");
 }
 
 TEST(CompressionTest, AReleaseCompressesPlainRowsInsteadOfEvictingThem) {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <random>
 #include <ranges>
 
@@ -49,7 +50,7 @@ class Connection {
     Operation operation{.opcode = requests_.front().opcode, .key = key, .value = value};
     for (Status status = Status::kNeedsRemoteRead; status == Status::kNeedsRemoteRead;
          reader_.deliver_reads()) {
-      CacheAccess access(harness_.get_cache(), 0, state_, harness_.get_time(), harness_.get_unix_time());
+      CacheAccess access(harness_.get_cache(), 0, *state_, harness_.get_time(), harness_.get_unix_time());
       access.prepare_operations({&operation, 1});
       status = access.execute_operation(operation).status;
       if (status == Status::kWouldBlock) {
@@ -60,11 +61,13 @@ class Connection {
       if (status == Status::kNeedsRemoteRead)
         access.start_remote_reads({&operation, 1}, kMiB, reader_, [] {});
     }
-    state_.clear();
+    state_->clear();
     max_latency = std::max(max_latency, harness_.get_time() - requests_.front().start_time);
     requests_.pop_front();
     return true;
   }
+  // Requires that no request is queued.
+  void reconnect() { state_ = std::make_unique<AccessState>(); }
   bool has_request() const { return !requests_.empty(); }
   uint32_t count_lost_items() {
     TestClient client(harness_);
@@ -96,7 +99,7 @@ class Connection {
 
   CacheHarness& harness_;
   FakeReader reader_;
-  AccessState state_;
+  std::unique_ptr<AccessState> state_ = std::make_unique<AccessState>();
   const uint32_t first_index_;
   uint32_t item_count_ = 0;
   bool is_parked_ = false;
@@ -165,6 +168,44 @@ TEST_F(WriterWaitTest, ABurstOfCartsThatFollowTheirMissesOnACongestedLinkLosesNo
   });
   const uint32_t lost_count = first_.count_lost_items();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// Known issue: a connection becomes a loader only after it has written a segment.
+TEST_F(WriterWaitTest, ALoadOnShortConnectionsLosesNothing) {
+  run_for(seconds(5), [&](int64_t) {
+    if (first_.has_request()) return;
+    first_.reconnect();
+    for (int count = 0; count < 3; ++count) first_.queue_set(first_.take_new_index());
+  });
+  const uint32_t lost_count = first_.count_lost_items();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// Known issue: once their allowance is used up, carts do not wait for the end of a pause.
+TEST_F(WriterWaitTest, CartsBelowTheRateOfAPausingLinkLoseNothing) {
+  harness_.get_network().set_link({.bytes_per_second = 10 * kLinkBytesPerSecond, .delay = milliseconds(2)});
+  // Each period has 850 ms, and starts with its pause.
+  const auto store_carts = [&](Connection& connection, int period_count, int64_t pause_milliseconds) {
+    run_for(period_count * milliseconds(850), [&](int64_t tick) {
+      harness_.get_network().set_faults({.is_silent = tick % 850 < pause_milliseconds});
+      for (int count = 0; count < 5; ++count) connection.queue_cart();
+    });
+    return connection.count_lost_items();
+  };
+  ASSERT_EQ(store_carts(first_, 1, 0), 0);
+  const uint32_t lost_count = store_carts(second_, 4, 150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// Known issue: the index and the directories of remote items must fit the local pages.
+TEST(TinyItemTest, ItemsThatFitTheLeasedPagesAreKept) {
+  constexpr uint32_t kItemCount = 90'000;
+  CacheHarness harness({.page_bytes = 64 * kKiB, .local_pages = 32, .remote_pages = 400});
+  TestClient client(harness);
+  store_range(client, 0, kItemCount, 20);
+  ASSERT_GT(harness.get_counter(Counter::kDemotedBytes), 0);
+  const uint32_t hit_count = count_hits(client, 0, kItemCount, 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hit_count, kItemCount), "hit_count");
 }
 
 TEST_F(WriterWaitTest, AFillOfAnotherConnectionsMissGetsNoBackpressure) {

@@ -8,7 +8,7 @@ from support.processes import BINARY_DIRECTORY, SOURCE_DIRECTORY, is_sanitizer_b
 
 
 @pytest.mark.skipif(is_sanitizer_build(), reason="the result does not depend on the build")
-@pytest.mark.xfail(raises=AssertionError, reason="known issue: the fallback to LRU sustains itself")
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: the fallback to LRU sustains itself", strict=True)
 def test_loop_that_almost_fits_misses_under_a_third_of_its_gets():
     """Seed 4 misses a quarter, half of that in the first pass."""
     workload = SOURCE_DIRECTORY / "bench/workloads/tuning/cliff.toml"

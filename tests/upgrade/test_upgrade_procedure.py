@@ -1,12 +1,15 @@
 """The commit point of `memtide upgrade`, its configuration, its signals, and `--fleet`."""
 
+import http.client
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
-from support.fleet import make_tenant
-from support.processes import run_memtide, wait_until
+from support.fleet import TIMEOUT_SECONDS, make_tenant
+from support.processes import MEMTIDE, run_memtide, wait_until
 from support.programs import install_memtide, install_script, install_wrapper, upgrade_server
 from support.text_connection import TextConnection, format_store
 
@@ -145,6 +148,27 @@ def test_a_repeated_fleet_upgrade_resumes_at_the_failed_server(fleet):
         pytest.fail(f"the first run must upgrade only server a, but upgraded {upgraded_nodes}")
     install_memtide(second)
     assert upgrade_fleet() == ["b"]
+
+
+@pytest.mark.xfail(reason="the new program inherits only the upgrade command's connection",
+                   raises=http.client.RemoteDisconnected, strict=True)
+def test_a_reload_that_is_queued_behind_an_upgrade_gets_a_response(fleet, tmp_path):
+    [server] = start_servers(fleet, "home")
+    install_script(server, f"""#!/bin/sh
+        touch {tmp_path}/started
+        while [ ! -e {tmp_path}/queued ]; do sleep 0.01; done
+        exec {MEMTIDE} "$@"
+        """)
+    headers = {"Memtide-Nonce": server.get_json("/v1/nonce")["nonce"], "Content-Type": "application/json"}
+    with ThreadPoolExecutor() as executor, closing(
+            http.client.HTTPConnection(server.admin_address, timeout=TIMEOUT_SECONDS)) as connection:
+        upgrade = executor.submit(upgrade_server, server)
+        wait_until((tmp_path / "started").exists, "the start of the validator")
+        connection.request("POST", "/v1/reload", "{}", headers)
+        server.get_status()  # The server has now read the earlier request.
+        (tmp_path / "queued").touch()
+        upgrade.result()
+        assert connection.getresponse().read()
 
 
 def test_the_uptime_continues(fleet):

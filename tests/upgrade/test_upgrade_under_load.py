@@ -120,7 +120,8 @@ def test_a_loader_that_waits_for_its_link_prevents_no_upgrade(fleet):
         loader.result()
 
 
-@pytest.mark.xfail(reason="a TLS connection has to execute its registered writes first", raises=AssertionError)
+@pytest.mark.xfail(reason="a TLS connection has to execute its registered writes first", raises=pytest.fail.Exception,
+                   strict=True)
 @pytest.mark.skipif(is_sanitizer_build(), reason="the refusal takes 10 s, and does not depend on the build")
 def test_a_tls_loader_that_waits_for_its_link_prevents_no_upgrade(fleet, tmp_path):
     authority = issue_certificate(tmp_path, "authority", is_authority=True)
@@ -136,7 +137,11 @@ def test_a_tls_loader_that_waits_for_its_link_prevents_no_upgrade(fleet, tmp_pat
         executor.submit(run_loader, connection, threading.Event())  # It ends with its connection.
         try:
             wait_until(lambda: borrower.get_metric("tenant_pending_writes", "shop") > 100, "the loader's backlog")
-            upgrade_server(borrower)
+            try:
+                upgrade_server(borrower)
+            except AssertionError as error:
+                assert "connections have delayed writes" in str(error)
+                pytest.fail(str(error))
         finally:
             borrower.kill()
 
