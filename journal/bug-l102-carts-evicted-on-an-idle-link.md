@@ -19,7 +19,7 @@ A temporary build printed the planner's snapshot at each eviction, and every sam
 
 1. A borrower's demand counts its occupied pages. It bids for the garbage's share as for idle pages and sells it as cold, so no other tenant's live item pays for it.
    It keeps those pages only while it stores.
-2. While a tenant that does not overflow has over half of its upload pipeline full, its transfers are *urgent*: only a standing queue stops them, and the first timely reply
+2. While a tenant that does not overflow has a waiting writer or over half of its upload pipeline full, its transfers are *urgent*: only a standing queue stops them, and the first timely reply
    resumes them with one chunk. A tenant that really outruns its link overflows, and its transfers then yield as before.
 3. Only growth into the space of garbage continues an overflow. Backlogged lenders are ignored only within 1 s of a local eviction for a writer.
 
@@ -41,10 +41,13 @@ the better signal. They need a timestamp in the peer protocol, and were not buil
 ## Cost
 
 - Memory: the script's tenant borrows 82 to 120 MiB instead of 55 to 61. In the simulated row `carts_100`, it borrows 364 pages instead of 272, and its p99 falls from 3.5 to 0.3 ms.
+- The gate still sheds reads on the half-idle link. In five simulated seeds, up to 6% of the gets missed for that, and their items stayed.
 - While transfers are urgent after an overload, the gate sheds more reads. On the test's link, which both directions share, reads at 150% of it keep a p99 under 5 ms. Transfers then take
   19% of the link with one borrower, 2% to 8% with 8 to 64, and 39% with 400.
 - Simulated, no row of the matrix fails a get, and database reads rise by at most 2%. In `link_500mbit`, tenants that become full no longer inherit the reserve of an earlier overflow,
   so their fills use their allowance once: the p99 was 16 and 102 ms in two of five seeds, and otherwise under 5 ms, as before.
+
+On real processes, a surge of five tenants over 1,200 Mbit/s with jitter failed no get, with a p99 of 14 and 28 ms, against 14 and 30 ms before.
 
 ## Tests
 

@@ -323,6 +323,41 @@ TEST_P(EndToEndTest, ADrainMovesEveryItem) {
   EXPECT_EQ(sessions.sum_phases().misses, 0);
 }
 
+// Known issue: a small window counts as a lag, so replication yields although the link is mostly idle.
+TEST(IdleLinkTest, CartsOnAMostlyIdleLinkGetReplicas) {
+  set_log_level("error");
+  const auto measure_survival_share = [](uint64_t megabits_per_second) {
+    const bench::Link link{.round_trip = 200us, .bytes_per_second = megabits_per_second * kMegabit};
+    double survival_share = 0;
+    const auto observe_servers = [&](Duration, std::deque<ServerModel>& servers) {
+      const ReplicaReport report =
+          servers[0].get_cache("carts").get_replica_report(servers[0].get_machine().get_time());
+      survival_share = report.rack_survival_share;
+    };
+    run_simulation(load_test_workload("unread_carts", link, true, 1), {.observe_servers = observe_servers});
+    return survival_share;
+  };
+  EXPECT_GT(measure_survival_share(1000), 0.9);
+  const double survival_share = measure_survival_share(100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(survival_share, 0.9), "survival_share");
+}
+
+// The subject gets a load beside its reads, with ten times the usual CPU times.
+TEST(WaitSearchTest, GetsDoNotTimeOutBehindFillsThatWaitForTheCleaner) {
+  if (!std::string_view(MEMTIDE_SANITIZERS).empty()) GTEST_SKIP() << "the scenario is slow with a sanitizer";
+  set_log_level("error");
+  const auto finding_count =
+      std::ranges::count(check_wait_scenario(generate_wait_scenario(285)), "slot queue", &Finding::rule);
+  // Known issue: a tenant whose items fit waits for a CPU rather than evict.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding_count, 0), "finding_count");
+}
+
+// The subject is a loader whose last free slots are at a lender that its other lenders' queue has stopped.
+TEST(WaitSearchTest, ALoaderOnASharedSlowLinkLosesNothing) {
+  set_log_level("error");
+  EXPECT_EQ(std::ranges::count(check_wait_scenario(generate_wait_scenario(747)), "loss", &Finding::rule), 0);
+}
+
 // The other rules of `memtide-sim search waits` still have findings.
 TEST_P(EndToEndTest, GeneratedScenariosHaveNoWrongValueAndNoLoss) {
   constexpr uint64_t kScenarioCount = 3;

@@ -395,6 +395,25 @@ TEST(SlowLinkTest, UrgentTransfersResumeAsSoonAsAnOverloadHasEnded) {
   }
 }
 
+TEST(TransferPacerTest, UrgentTransfersSkipTheSlowGrowthOnALinkThatHasStayedIdle) {
+  TransferPacer pacer;
+  const auto record_reply = [&](Duration time, Duration delay) {
+    const DelaySample sample{.send_time = kStart + time - delay,
+                             .arrival_time = kStart + time + kBaseRoundTrip,
+                             .base_round_trip = kBaseRoundTrip,
+                             .queueing_delay = delay,
+                             .delay_target = 500us};
+    pacer.record_sample(sample, 2048);
+    pacer.resume_transfers(sample);
+  };
+  pacer.stop_transfers(kStart);
+  record_reply(250ms, 5ms);
+  record_reply(300ms, 0ms);
+  EXPECT_TRUE(pacer.is_congested());
+  record_reply(360ms, 0ms);
+  EXPECT_FALSE(pacer.is_congested());
+}
+
 TEST(SlowLinkTest, TransfersContinueAfterTheirFirstWindow) {
   for (const double bytes_per_second : {2e6, 2.5e6, 4e6}) {
     for (const double burst_bytes : {0, 4000, 32'768}) {

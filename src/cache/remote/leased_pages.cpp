@@ -63,7 +63,7 @@ bool LeasedPages::has_pages() const {
 
 void LeasedPages::set_urgent_until(TimePoint time) const {
   for (const auto& [incarnation, lender] : lenders_) {
-    if (lender.slots.get_free_count() > 0) lender.lender->set_urgent_until(time);
+    if (lender.slots.get_free_count() + lender.write_count > 0) lender.lender->set_urgent_until(time);
   }
 }
 

@@ -69,7 +69,7 @@ class LeasedPages {
   void change_release(Incarnation lender, int64_t page_count);
 
   bool has_pages() const;
-  // For the lenders that have a free slot.
+  // For the lenders that have a free slot, or one that is being written.
   void set_urgent_until(TimePoint time) const;
   LeasedSlotCounts count_slots(TimePoint now) const;
   BackloggedLenders find_backlogged_lenders(TimePoint now, LenderPredicate has_capacity) const;

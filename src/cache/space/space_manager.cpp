@@ -129,7 +129,8 @@ MaintenanceStatus SpaceManager::run_bookkeeping() {
   wait_decision_.suspends_demotion =
       is_overflowing_ && snapshot.can_demote && now_ < suspension_end_time_.load();
   wait_decision_.bypasses_network |= wait_decision_.suspends_demotion;
-  if (!is_overflowing_ && 2 * (snapshot.staged_count + snapshot.upload_count) > snapshot.max_staged_count)
+  const uint32_t pipelined_count = snapshot.staged_count + snapshot.upload_count;
+  if (!is_overflowing_ && pipelined_count > (snapshot.is_writer_waiting ? 0 : snapshot.max_staged_count / 2))
     remote_tier_.set_urgent_until(now_ + kMaxWriterWait);
   status = std::max(status, wait_queue_.wake_writers(snapshot));
   compression_.has_work &=

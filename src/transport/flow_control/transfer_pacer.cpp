@@ -24,6 +24,7 @@ constexpr Duration kStopDuration = std::chrono::milliseconds(200);
 
 void TransferPacer::record_sample(const DelaySample& sample, size_t unanswered_bytes) {
   target_round_trip_ = sample.base_round_trip + sample.delay_target;
+  if (sample.queueing_delay > sample.delay_target) late_time_ = sample.arrival_time;
   if (sample.send_time < change_time_) return;
   if (resumed_window_bytes_ > 0 && sample.queueing_delay <= sample.delay_target) {
     resume_time_ = sample.arrival_time;
@@ -68,8 +69,9 @@ void TransferPacer::stop_transfers(TimePoint now, const DelaySample* own_queue) 
 }
 
 void TransferPacer::resume_transfers(const DelaySample& sample) {
-  if (!is_congested() || sample.send_time < change_time_ || sample.queueing_delay > sample.delay_target)
-    return;
+  if (!is_congested() || sample.queueing_delay > sample.delay_target) return;
+  // Hundreds of borrowers keep their link full with such windows, and each has some timely replies.
+  if (sample.send_time < change_time_ && sample.arrival_time < late_time_ + (2 * kMaxGap)) return;
   resume_time_ = sample.arrival_time;
   set_window(kMinChunkBytes, sample.arrival_time);
 }

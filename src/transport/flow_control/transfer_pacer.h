@@ -21,7 +21,8 @@ class TransferPacer {
   // For a moment from `now` on, leaves only a trickle, which lets transfers finish in a bounded time.
   // If `own_queue` may show only these transfers, as on a slow link, the first timely reply ends the stop.
   void stop_transfers(TimePoint now, const DelaySample* own_queue = nullptr);
-  // Ends a stop and the slow growth after it, if `sample` is timely. The window is then one chunk.
+  // If `sample` is timely, ends a stop, or the slow growth of a link that has stayed idle, with a window of
+  // one chunk. Call it after record_sample.
   void resume_transfers(const DelaySample& sample);
   TimePoint get_resume_time() const { return resume_time_; }
 
@@ -51,6 +52,7 @@ class TransferPacer {
   Duration target_round_trip_ = std::chrono::milliseconds(1);  // The base plus the delay target.
   TimePoint change_time_;  // Only requests that left later show the effect of the latest change.
   TimePoint resume_time_;
+  TimePoint late_time_;              // Of the latest sample beyond the delay target.
   double resumed_window_bytes_ = 0;  // Unless 0, the next timely reply ends the stop with this window.
   StandingQueueDetector detector_;
 };
