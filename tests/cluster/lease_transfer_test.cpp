@@ -160,29 +160,19 @@ TEST_F(LeaseTransferTest, ALenderThatFallsSilentAtTheCommitKeepsThePages) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_pages(), kPageCount), "count_pages");
 }
 
-// The first tenant of the lender leaves, and the second one has no page to spare.
-TEST_F(LeaseTransferTest, TheBorrowersOfADepartedTenantHaveTheNoticeOfADrainUntilAReloadNeedsMemory) {
-  run_step(kLender, [&](Tracker& tracker, TimePoint now) {
-    tracker.authorize_lease_transfer(kFirst, get_incarnation(kDestination), now);
-    fleet.get_process(kLender)->commit_move(kFirst);
-  });
-  reload_server(kLender, [](TrackerSettings& settings) { settings.tenants.erase(settings.tenants.begin()); });
-  run_for(20s);
-  EXPECT_EQ(get_cache(kSource).get_remote_page_count(), kPageCount);
-  EXPECT_TRUE(get_status(kLender).is_reloading);
-  reload_server(kLender, [](TrackerSettings& settings) { settings.tenants.at(0).size_pages = kFloorPages; });
-  run_for(10s);
-  EXPECT_EQ(get_status(kLender).total_pages, kFloorPages);
-  expect_exact_ownership();
-}
-
-TEST_F(LeaseTransferTest, TheNeighborsPagesOfAnArrivedTenantHaveTheNoticeOfADrain) {
-  move_tenant();
-  reload_server(kDestination,
-                [](TrackerSettings& settings) { settings.tenants.at(1).size_pages = kFloorPages; });
-  run_for(kDrainStallTimeout - 1s);
+TEST_F(LeaseTransferTest, TheGainedPagesOfAnArrivedTenantHaveTheNoticeOfADrainUntilAReloadNeedsMemory) {
+  const auto change_tenant = [&](uint32_t size_pages, bool is_arriving) {
+    reload_server(kDestination, [&](TrackerSettings& settings) {
+      settings.tenants.at(1).size_pages = size_pages;
+      settings.tenants.at(1).is_arriving = is_arriving;
+    });
+  };
+  change_tenant(kSizePages, /*is_arriving=*/true);
+  change_tenant(kFloorPages + 1, /*is_arriving=*/false);
+  run_for(kDrainStallTimeout / 2);
   EXPECT_EQ(get_cache(kDestination, kSecond).get_local_page_count(), kSizePages);
-  run_for(2s);
+  change_tenant(kFloorPages, /*is_arriving=*/false);
+  run_for(10s);
   EXPECT_EQ(get_cache(kDestination, kSecond).get_local_page_count(), kFloorPages);
 }
 

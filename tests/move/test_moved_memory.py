@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import time
+from datetime import datetime, timedelta
 
 import pytest
 
@@ -92,6 +93,18 @@ def test_move_keeps_the_pages_of_a_lender_that_pauses_for_less_than_a_lease_term
     assert status == 400 and "has not answered" in response
     move_tenant("shop", first, second)
     assert list_borrowed_pages(second) >= pages
+
+
+def test_moved_lender_recalls_its_pages_only_once_its_new_offer_has_spread(fleet):
+    borrower, destination, lender, _ = start_with_one_lender(fleet)
+    move_tenant("archive", lender, destination)
+
+    def get_event_time(event):
+        return datetime.fromisoformat(re.search(rf"time=(\S+)Z level=info event={event} ", lender.read_log())[1])
+
+    assert get_event_time("tenant_stopping") - get_event_time("move_committing") >= timedelta(seconds=2)
+    assert lender.get_status()["lent_pages"] == 0
+    wait_until(lambda: [lease["node"] for lease in borrower.get_status()["borrowed"]] == ["second"], "the new lease")
 
 
 def test_times_keep_their_meaning_on_a_server_with_another_uptime(fleet):

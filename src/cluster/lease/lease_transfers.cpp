@@ -74,7 +74,6 @@ Result<> LeaseTransfers::claim_leases(TenantId tenant, std::string_view ticket_b
     return make_error("the leases of tenant {} are already in transit", tenant);
   borrowing_.remove_tenant(tenant);
   claimed_tokens_[tenant] = authorization.token();
-  has_arrival_ = true;
   claim_deadlines_[tenant] = context_.now + timeout;
   for (const wire::TransferTicket::Lease& lease : ticket->leases()) {
     // A lender in another zone, or with another page size, refuses the claim.
@@ -87,12 +86,6 @@ Result<> LeaseTransfers::claim_leases(TenantId tenant, std::string_view ticket_b
     borrowing_.open_session(lender).claim_pages(tenant, *ticket, lease);
   }
   return {};
-}
-
-bool LeaseTransfers::take_move_completion(std::span<const TenantId> removed_tenants) {
-  return std::exchange(has_arrival_, false) || std::ranges::any_of(removed_tenants, [&](TenantId tenant) {
-           return commit_deadlines_.contains(tenant);
-         });
 }
 
 void LeaseTransfers::remove_tenant(TenantId tenant) {

@@ -29,8 +29,6 @@ class LeaseTransfers {
   void cancel_transfer(TenantId tenant);
   std::string commit_transfer(TenantId tenant);
   Result<> claim_leases(TenantId tenant, std::string_view ticket_bytes, Duration timeout);
-  // True if the next settings, which remove `removed_tenants`, complete a departure or an arrival.
-  bool take_move_completion(std::span<const TenantId> removed_tenants);
   // A committed transfer continues.
   void remove_tenant(TenantId tenant);
   // Finishes the claims that are answered or overdue, and the commits that have expired.
@@ -48,7 +46,6 @@ class LeaseTransfers {
   std::map<TenantId, TimePoint> commit_deadlines_;
   std::map<TenantId, TimePoint> claim_deadlines_;
   std::map<TenantId, uint64_t> claimed_tokens_;
-  bool has_arrival_ = false;  // Since the last take_move_completion.
 };
 
 }  // namespace memtide

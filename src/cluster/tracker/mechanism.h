@@ -89,7 +89,8 @@ struct Mechanism : Market {
   LeaseTransfers transfers{context, borrowing};
   Gossip gossip;
   bool is_supply_stale = true;
-  // Only moves have caused the pool's surplus, if any. Nobody waits for it, so it gets the notice of a drain.
+  // Only arrivals have caused the pool's surplus, if any. Nobody waits for it, so it gets the notice of a
+  // drain.
   bool is_shrinking_for_move = false;
   ReplicaLister replica_lister;
 };

@@ -1,6 +1,5 @@
 #include "cluster/tracker/tracker.h"
 
-#include <bit>
 #include "cluster/core/wire.h"
 
 #include "cluster/tracker/mechanism.h"
@@ -8,15 +7,6 @@
 #include "serialization/state_codec.h"
 
 namespace memtide {
-namespace {
-
-// Long enough for a new offer to arrive by gossip: 2 s, and 1 s more for each doubling from 64 members on.
-Duration compute_shutdown_stall_timeout(uint32_t member_count) {
-  return std::chrono::seconds(2 + std::bit_width(member_count / 64));
-}
-
-}  // namespace
-
 // Every input runs between begin_step and end_step.
 struct Tracker::Parts : Mechanism {
   using Mechanism::Mechanism;
@@ -100,9 +90,11 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
     return validity;
   }
   parts.begin_step(now);
-  const std::vector<TenantId> removed_tenants = parts.pool.find_removed_tenants(settings);
-  const bool completes_move = parts.transfers.take_move_completion(removed_tenants);
-  for (const TenantId tenant : removed_tenants) {
+  const bool completes_arrival = std::ranges::any_of(settings.tenants, [&](const TenantSettings& tenant) {
+    const LocalTenant* running = parts.pool.find_tenant(tenant.name);
+    return running != nullptr && running->settings.is_arriving && !tenant.is_arriving;
+  });
+  for (const TenantId tenant : parts.pool.find_removed_tenants(settings)) {
     parts.borrowing.remove_tenant(tenant);
     parts.transfers.remove_tenant(tenant);
     if (parts.pool.find_tenant(tenant)->replica_pages > 0)
@@ -118,7 +110,7 @@ Result<> Tracker::apply_settings(const TrackerSettings& settings, TimePoint now)
   const uint32_t required_pages = parts.pool.get_required_page_count();
   const bool was_shrinking_for_move = parts.is_shrinking_for_move;
   if (required_pages > old_required_pages)
-    parts.is_shrinking_for_move = completes_move && (old_required_pages == 0 || was_shrinking_for_move);
+    parts.is_shrinking_for_move = completes_arrival && (old_required_pages == 0 || was_shrinking_for_move);
   // The step gives new notices for what an earlier reload or a move still needs.
   if (required_pages < old_required_pages || settings.mode != old_mode ||
       (was_shrinking_for_move && !parts.is_shrinking_for_move)) {
@@ -397,8 +389,7 @@ bool Tracker::poll_shutdown(TimePoint now) {
                           [](const Offer& offer) { return offer.supply.idle_pages > 0; })) {
     parts.progress_time = now;
   }
-  return lent_pages == 0 ||
-         now - parts.progress_time >= compute_shutdown_stall_timeout(parts.get_member_count());
+  return lent_pages == 0 || now - parts.progress_time >= compute_offer_delay(parts.get_member_count());
 }
 
 void Tracker::shut_down(TimePoint now) {

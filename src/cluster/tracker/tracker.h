@@ -5,6 +5,7 @@
 // Not thread-safe. `now` never decreases from one call to the next.
 #pragma once
 
+#include <bit>
 #include <chrono>
 #include <map>
 #include <memory>
@@ -32,6 +33,11 @@ struct TrackerOptions {
   uint32_t worker_count = 1;
   uint64_t max_borrower_connections = UINT64_MAX;  // Of all borrowers. The first may exceed it.
 };
+
+// Long enough for a new offer to arrive by gossip: 2 s, and 1 s more for each doubling from 64 members on.
+inline Duration compute_offer_delay(uint32_t member_count) {
+  return std::chrono::seconds(2 + std::bit_width(member_count / 64));
+}
 
 class Tracker {
  public:

@@ -16,9 +16,9 @@ constexpr size_t kMaxBufferedChangeBytes = 4 * kMiB;
 class DepartingCache final : public DepartingTenant {
  public:
   // On the control thread.
-  DepartingCache(ControlLoop& control, const Context& context, ManagedCache& managed, Incarnation destination,
-                 const std::string& usage_history)
-      : control_(control), managed_(managed), copier_(*managed.get_cache()) {
+  DepartingCache(ControlLoop& control, MoveEnvironment& environment, const Context& context,
+                 ManagedCache& managed, Incarnation destination, const std::string& usage_history)
+      : control_(control), environment_(environment), managed_(managed), copier_(*managed.get_cache()) {
     const TenantSnapshot status = get_tenant_status(context.tracker, managed.get_name());
     id_ = status.id;
     description_ = {kStateFormatVersion, TenantManifest::describe_tenant(*managed.get_cache()),
@@ -27,7 +27,10 @@ class DepartingCache final : public DepartingTenant {
   }
 
   ~DepartingCache() override {
-    if (is_committed_) return;
+    if (is_committed_) {
+      wait_for_new_offer();
+      return;
+    }
     control_.run_task([&](const Context& context) {
       context.tracker.cancel_lease_transfer(id_, context.now);
       managed_.set_paused(false);
@@ -35,9 +38,9 @@ class DepartingCache final : public DepartingTenant {
   }
 
   // A lender passes its pages on only once it has the authorization. One that has died leaves the list.
-  Result<> wait_for_authorization(MoveEnvironment& environment) {
+  Result<> wait_for_authorization() {
     return wait_for_lenders(
-        control_, environment, environment.get_timeouts().reply / 2,
+        control_, environment_, environment_.get_timeouts().reply / 2,
         [&](const Tracker& tracker) { return description_.lenders = tracker.list_lenders(id_); });
   }
 
@@ -90,7 +93,19 @@ class DepartingCache final : public DepartingTenant {
   }
 
  private:
+  // The tenant's removal recalls its lent pages, and a borrower with a slow link starts to evict at once
+  // unless it knows that the destination offers the same memory.
+  void wait_for_new_offer() {
+    const StatusSnapshot status =
+        control_.run_task([](const Context& context) { return context.tracker.get_status(context.now); });
+    const auto tenant = std::ranges::find(status.tenants, id_, &TenantSnapshot::id);
+    if (status.lent_pages > 0 && tenant != status.tenants.end() &&
+        tenant->local_pages < tenant->settings.size_pages)
+      environment_.sleep_for(compute_offer_delay(status.member_count));
+  }
+
   ControlLoop& control_;
+  MoveEnvironment& environment_;
   ManagedCache& managed_;
   SlotCopier copier_;
   TenantId id_ = kNoTenant;
@@ -110,11 +125,11 @@ Result<std::unique_ptr<DepartingTenant>> start_cache_departure(ControlLoop& cont
     const RunningTenant* tenant = context.tenants.find_tenant(name);
     if (tenant == nullptr || tenant->get_managed_cache().is_paused()) return make_error("it is not running");
     return context.tracker.check_lease_transfer(get_tenant_status(context.tracker, name).id).map([&] {
-      departing = std::make_unique<DepartingCache>(control, context, tenant->get_managed_cache(), destination,
-                                                   usage_history);
+      departing = std::make_unique<DepartingCache>(control, environment, context, tenant->get_managed_cache(),
+                                                   destination, usage_history);
     });
   });
-  return started.and_then([&] { return departing->wait_for_authorization(environment); })
+  return started.and_then([&] { return departing->wait_for_authorization(); })
       .map([&]() -> std::unique_ptr<DepartingTenant> { return std::move(departing); });
 }
 
