@@ -6,8 +6,10 @@ and 18% to 25% when one of three lenders was drained. Both commands exited with 
 ## Causes and fixes
 
 1. **The source shrank as for a reload.** That notice lasts 5 to 9 s, and a slow borrower starts to vacate after an eighth of it. The destination's offer of the same memory
-   took about 1 s to arrive by gossip, so the loss depended on that race: one run lost 31,168 items, and the next none. Nobody waits for memory that a move frees.
-   So a pool that shrinks only for moves now gives the notice of a drain, also to its own tenants. A reload that needs memory, or an unmet floor, restores the short one.
+   took about 1 s to arrive by gossip, so the loss depended on that race: one run lost 31,168 items, and the next none.
+   A source whose tenant has lent pages now keeps it for as long as a new offer takes to spread, as a shutdown does: 2 s, and more from 64 servers on. If the offer is later still, the loss is counted.
+   The first fix gave the notice of a drain instead. It lost no item, but `PromisesHoldWhileTenantsMove` failed: the pool stayed reloading for a minute,
+   and a flag that an upgrade did not save could give that notice to an operator's reload. The test stayed as it was.
 2. **Moves between lenders took half of the link.** Writes at 57% of it then used up the local slots. Moves now wait while less than one upload pipeline of local slots is left.
    They continue once a writer waits or the tenant evicts, so writes that outrun the whole link cannot stall a recall. Half of the write-behind was rejected as that limit:
    a large tenant can need longer than a lease term to restore it, and its lender would fence the lease meanwhile.
@@ -19,10 +21,10 @@ The first guess for the move was that the notice's deadline fenced the pages. A 
 
 ## Cost
 
-`move` returns only when the lent pages are back: about 100 s for 248 MiB at 5 MiB/s, where it took 0.1 s. The tenant serves at its destination meanwhile.
-Where no memory is idle, the source holds that memory and lends nothing for up to a minute, instead of 9 s. Recalls are slower beside writes: the drain in the script took about 22 s instead of 12.
+`move` returns only when the lent pages are back: about 110 s for 248 MiB at 5 MiB/s (extrapolated from the trace), where it returned at once. The tenant serves at its destination meanwhile.
+The move of a lending tenant takes 2 s longer. Recalls are slower beside writes: the drain in the script took about 22 s instead of 12.
 
 ## Tests
 
-`TheBorrowersOfADepartedTenantHaveTheNoticeOfADrain*`, `MovesLeaveTheLinkToUploadsWhileLocalSlotsRunOut`, `CountsEvictionsThatBeginBesideFreePages` and
-`test_move_fails_after_a_neighbor_has_lost_the_items_in_its_pages`. The tester's scripts lose no item in two runs each.
+`test_moved_lender_recalls_its_pages_only_once_*`, `MovesLeaveTheLinkToUploadsWhileLocalSlotsRunOut`, `CountsEvictionsThatBeginBesideFreePages` and
+`test_move_fails_after_a_neighbor_has_lost_the_items_in_its_pages`. The tester's scripts lose no item in three runs of the move and three of the drain.

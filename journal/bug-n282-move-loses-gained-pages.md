@@ -8,7 +8,7 @@ The destination shrank the tenant to its size with a reload's notice, whether or
 
 ## Fix
 
-- The excess gets the notice of a drain, as in [L115](bug-l115-move-and-drain-evict-borrowers.md), so that replacements have a minute to appear.
+- The excess gets the notice of a drain, so that replacements have a minute to appear. A reload that needs memory restores the short notice.
 - `move` and `evacuate` refuse a tenant whose live bytes exceed its size, its borrowed pages, the destination's idle pages and what `max_remote` lets it borrow. `--force` overrides that.
 - They count what it evicts nevertheless, and exit with 1.
 
@@ -21,4 +21,4 @@ A script that moves such a tenant needs `--force`. The destination holds the exc
 
 ## Tests
 
-`test_move_that_would_lose_the_items_in_gained_pages_is_refused_unless_forced` replaces the expected failure. `TheNeighborsPagesOfAnArrivedTenantHaveTheNoticeOfADrain` covers the notice.
+`test_move_that_would_lose_the_items_in_gained_pages_is_refused_unless_forced` replaces the expected failure. `TheGainedPagesOfAnArrivedTenant*` covers the notice.
