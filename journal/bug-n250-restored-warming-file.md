@@ -4,8 +4,10 @@ Found by an independent tester (a model). The backup was taken during warming, w
 
 **Cause.** Only the local file had the end.
 
-**Fix.** The server sets the [marker](bug-w113-warming-without-its-record.md) to `ended` as soon as the source answers, with an attempt each second. That alone failed the tester's script in 4 of 6 runs, which stops the server as the link heals.
+**Fix.** The server makes its [markers](bug-w113-warming-without-its-record.md) stale as soon as the source answers, with an attempt each second. That alone failed the tester's script in 4 of 6 runs, which stops the server as the link heals.
 So a shutdown, and a reload that removes `warm_from`, make one more attempt.
+
+**Wrong turn.** That attempt was a `set` at first. Another tenant of the source took it for a client's write, and discarded its copies.
 
 **Cost.** A connection a second while the source is gone and `warm_from` is still set, and up to 1 s at a shutdown if it is silent.
 

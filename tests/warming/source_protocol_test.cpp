@@ -23,7 +23,7 @@ std::vector<SourceReply> parse_replies(std::string_view stream, size_t chunk_byt
 TEST(SourceProtocolTest, ParsesEachReplyHoweverTheStreamIsDivided) {
   const std::string stream =
       "VA 4 f7 t30 c9\r\nEN\r\n\r\nVA 0 f0 t-1 c0\r\n\r\nVA 6 f0 t-1\r\n123456\r\nVA 1 f0 t0\r\nx\r\n"
-      "VA 1 f0 t5 X W\r\nx\r\nEN\r\nHD\r\nNF\r\nOK\r\nSTORED\r\nNOT_STORED\r\nCLIENT_ERROR flag\r\n"
+      "VA 1 f0 t5 X W\r\nx\r\nEN\r\nHD\r\nNF\r\nOK\r\nEX\r\nERROR\r\nCLIENT_ERROR flag\r\n"
       "STAT cmd_set 12\r\nSTAT version 1.6.18\r\nEND\r\n"
       "key=a%20b%ff exp=-1 la=1 cas=2 fetch=no cls=1 size=63\n";
   const std::vector<SourceReply> expected = {{Type::kValue, "EN\r\n", 9, 7, 30},
@@ -35,8 +35,8 @@ TEST(SourceProtocolTest, ParsesEachReplyHoweverTheStreamIsDivided) {
                                              {Type::kConfirmation},
                                              {Type::kConfirmation},
                                              {Type::kConfirmation},
-                                             {Type::kConfirmation},
-                                             {Type::kNotStored},
+                                             {Type::kExists},
+                                             {Type::kFailure, R"(the source replied "ERROR")"},
                                              {Type::kRefusal, R"(the source replied "CLIENT_ERROR flag")"},
                                              {Type::kStatistic, "cmd_set", 12},
                                              {Type::kStatistic, "version"},
@@ -59,7 +59,7 @@ TEST(SourceProtocolTest, BuffersOnlyOnePieceOfAValue) {
 
 TEST(SourceProtocolTest, RejectsMalformedReplies) {
   for (const std::string& stream :
-       std::vector<std::string>{"ERROR\r\n", "\r\n", "VA x\r\n", "VA 1 f0\r\nx\r\n", "VA 1 t5\r\nx\r\n",
+       std::vector<std::string>{"WRONG\r\n", "\r\n", "VA x\r\n", "VA 1 f0\r\nx\r\n", "VA 1 t5\r\nx\r\n",
                                 "VA 1 f-1 t5\r\nx\r\n", "VA 1 f0 t5\r\nxy\r\n", "key=\n", "key=%4\n",
                                 "key=%4x\n", "key=" + std::string(251, 'k') + "\n", std::string(3000, 'E')}) {
     EXPECT_THAT(parse_replies(stream, 3),

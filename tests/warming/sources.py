@@ -21,10 +21,11 @@ Endpoint = tuple[str, int]
 class Memcached:
     """A context manager."""
 
-    def __init__(self, fleet: Fleet, size_mib: int = 256) -> None:
+    def __init__(self, fleet: Fleet, size_mib: int = 256, evicts: bool = True) -> None:
         self.endpoint = (HOST, fleet.reserve_port())
         self.address = f"{HOST}:{self.endpoint[1]}"
         self._size_mib = size_mib
+        self._evicts = evicts
         self._process: subprocess.Popen | None = None
         self._last_token = 0
 
@@ -37,7 +38,7 @@ class Memcached:
 
     def start(self) -> None:
         self._process = start_process("memcached", "-u", "root", "-l", HOST, "-p", self.endpoint[1], "-U", 0, "-t", 2,
-                                      "-m", self._size_mib)
+                                      "-m", self._size_mib, *([] if self._evicts else ["-M"]))
         wait_until(lambda: is_listening(self.endpoint), "memcached")
         if self._last_token > 0:
             stores = format_store(b"token", b"", b" noreply") * self._last_token

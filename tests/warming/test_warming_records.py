@@ -12,7 +12,8 @@ from support.programs import upgrade_server
 from support.text_connection import TextConnection, format_store
 from warming.sources import Memcached
 
-MARKER_KEY = "memtide:warm_from:carts"
+# Of the shard `new` of `carts`. Later releases must find it.
+MARKER_KEY = b"memtide:warm_from:833128b64d74a4cd"
 
 
 @pytest.fixture
@@ -35,6 +36,10 @@ def get_file_path(server):
     return server.config_path.with_suffix(".warming.json")
 
 
+def has_marker_of_the_end(memcached):
+    return b" X" in TextConnection(memcached.endpoint).send_request(b"mg %s\r\n" % MARKER_KEY)
+
+
 def delete_without_the_source(server):
     """Ends warming by a reload, and leaves `warm_from` in force."""
     config = server.get_tenant_config("carts")
@@ -44,17 +49,66 @@ def delete_without_the_source(server):
     config["warm_from"] = source_address
 
 
-def test_replacement_without_the_file_does_not_use_the_source(fleet, memcached):
+@pytest.mark.parametrize("changed_key", ["name", "listen"])
+def test_replacement_without_the_file_does_not_use_the_source(fleet, memcached, changed_key):
     server = add_server(fleet, memcached)
     fleet.start()
     assert server.connect("carts").get("cart") == b"old"
     delete_without_the_source(server)
     server.kill()
-    get_file_path(server).unlink()
+    server.replace_state_files({})
+    if changed_key == "name":
+        server.config["node"]["name"] = "replacement"
+    else:
+        server.get_tenant_config("carts")["listen"] = fleet.reserve_address()
     for _ in range(2):
         server.restart()
         assert server.connect("carts").get("cart") is None
         wait_until(lambda: get_state(server) == "ended", "the end")
+
+
+@pytest.mark.xfail(reason="it cannot be told from a second shard", raises=AssertionError, strict=True)
+def test_replacement_with_another_name_and_address_does_not_use_the_source(fleet, memcached):
+    server = add_server(fleet, memcached)
+    fleet.start()
+    delete_without_the_source(server)
+    server.kill()
+    server.replace_state_files({})
+    server.config["node"]["name"] = "replacement"
+    server.get_tenant_config("carts")["listen"] = fleet.reserve_address()
+    server.start()
+    assert server.connect("carts").get("cart") is None
+
+
+@pytest.mark.parametrize("other_tenant", ["carts", "search"])
+def test_start_and_end_of_another_shard_or_tenant_of_the_source_discard_no_copy(fleet, memcached, other_tenant):
+    server = add_server(fleet, memcached)
+    fleet.start()
+    wait_until(lambda: get_state(server) == "copied", "the copy")
+    other = fleet.add_server("other", make_tenant(other_tenant, "16MiB", warm_from=memcached.address,
+                                                  warm_timeout="10m"))
+    fleet.start()
+    assert other.connect(other_tenant).get("cart") == b"old"
+    del other.get_tenant_config(other_tenant)["warm_from"]
+    other.apply_config()
+    other.stop()  # It waits for the marker of the end.
+    assert server.connect("carts").get("cart") == b"old"
+    warming = server.get_tenant_status("carts")["warming"]
+    assert (warming["state"], warming["copied_items"]) == ("copied", 2)
+
+
+def test_full_source_that_refuses_the_markers_is_copied(fleet):
+    with Memcached(fleet, size_mib=2, evicts=False) as memcached:
+        connection = TextConnection(memcached.endpoint)
+        item_count = 0
+        # These have the size of a marker.
+        while connection.send_request(format_store(b"%034d" % item_count, bytes(16))) == b"STORED":
+            item_count += 1
+        server = add_server(fleet, memcached)
+        fleet.start()
+        wait_until(lambda: get_state(server) == "copied", "the copy")
+        assert "cannot store a marker" in server.get_tenant_status("carts")["warming"]["last_error"]
+        assert len(server.connect("carts").get_many(["%034d" % index for index in range(item_count)])) == item_count
 
 
 def test_restored_file_does_not_revive_a_source_that_has_ended_by_a_timeout(fleet, memcached):
@@ -65,7 +119,7 @@ def test_restored_file_does_not_revive_a_source_that_has_ended_by_a_timeout(flee
     backup = get_file_path(server).read_text()
     assert server.connect("carts").set("cart", b"new")
     memcached.resume()
-    wait_until(lambda: memcached.connect().get(MARKER_KEY) == b"ended", "the marker of the end")
+    wait_until(lambda: has_marker_of_the_end(memcached), "the marker of the end")
     server.kill()
     get_file_path(server).write_text(backup)
     server.get_tenant_config("carts")["warm_timeout"] = "10m"

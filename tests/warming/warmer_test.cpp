@@ -11,7 +11,8 @@ namespace {
 using testing::HasSubstr;
 
 constexpr int kTimeoutTickCount = WarmingSimulation::kTimeoutTickCount;
-constexpr std::string_view kMarkerRequest = "mg memtide:warm_from: v\r\n";
+constexpr std::string_view kDumpRequest = "lru_crawler mgdump all\r\n";
+constexpr std::string_view kMarkerRequest = "mg memtide:warm_from:384868fba0c21fdc v\r\n";
 
 class WarmerTest : public testing::Test {
  protected:
@@ -262,7 +263,7 @@ TEST_F(WarmerTest, WriteToASilentSourceWaitsForTheDurableEndWhichIsFinal) {
     simulation_.run_ticks(100);
     EXPECT_EQ(simulation_.exchange("mg k v\r\nmg other v\r\n"), "EN\r\nEN\r\n");
     EXPECT_EQ(simulation_.source_exchange_count, exchange_count + 1);  // The marker of the end.
-    EXPECT_EQ(simulation_.ask_source(kMarkerRequest), "VA 5\r\nended\r\n");
+    EXPECT_THAT(simulation_.ask_source(kMarkerRequest), HasSubstr(" X"));
     simulation_.start_warmer();
   }
 }
@@ -329,7 +330,6 @@ TEST_F(WarmerTest, CopiesEverythingWithinItsRateOnceTheDumpIsAllowed) {
 }
 
 TEST_F(WarmerTest, DumpIsRefusedWhileItWouldOmitReadableKeys) {
-  constexpr std::string_view kDumpRequest = "lru_crawler mgdump all\r\n";
   start_serving();
   EXPECT_THAT(simulation_.exchange(kDumpRequest), testing::StartsWith("BUSY "));
   simulation_.run_ticks(5);
@@ -339,6 +339,36 @@ TEST_F(WarmerTest, DumpIsRefusedWhileItWouldOmitReadableKeys) {
     TestClient(simulation_.tenant).set(fmt::format("filler:{}", index), std::string(1000, 'v'));
   simulation_.run_ticks(1);
   EXPECT_THAT(simulation_.exchange(kDumpRequest), testing::StartsWith("BUSY "));
+}
+
+class WarmingLenderTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    simulation_.ask_source("ms k 1\r\nx\r\n");
+    simulation_.tenant.lease_pages(1, 256);
+    simulation_.start_warmer();
+    simulation_.run_ticks(5);
+    demote_all_items(simulation_.tenant);
+    ASSERT_THAT(simulation_.exchange(kDumpRequest), HasSubstr("mg k\r\n"));
+  }
+
+  WarmingSimulation simulation_{kTieredCache.local_pages};
+};
+
+TEST_F(WarmingLenderTest, DumpIsRefusedUntilLostItemsAreCopiedAgain) {
+  simulation_.tenant.recall_pages(1, 256, Cause::kLenderLost);
+  EXPECT_THAT(simulation_.exchange(kDumpRequest), testing::StartsWith("BUSY "));
+  simulation_.tenant.lease_pages(2, 256);
+  simulation_.run_ticks(5);
+  EXPECT_THAT(simulation_.exchange(kDumpRequest),
+              testing::AllOf(HasSubstr("mg k\r\n"), testing::EndsWith("EN\r\n")));
+}
+
+TEST_F(WarmingLenderTest, DumpThatFindsALenderCrashedEndsWithAnError) {
+  simulation_.tenant.get_lender(1).set_crashed();
+  const std::unique_ptr<SessionClient> client = simulation_.connect_client();
+  EXPECT_THAT(client->send_request(kDumpRequest), testing::EndsWith("only at the source of warm_from\r\n"));
+  EXPECT_TRUE(client->is_closed());
 }
 
 TEST_F(WarmerTest, CopyStopsBeforeItEvicts) {
@@ -399,6 +429,33 @@ TEST_F(WarmerTest, MarkerOfAnotherRecordEndsWarmingBeforeAnyFetch) {
   EXPECT_THAT(simulation_.get_status().last_error, HasSubstr("marker"));
 }
 
+TEST_F(WarmerTest, ReplacementFindsTheMarkerOfItsShardOrOfItsAddress) {
+  for (std::string* changed_field : {&simulation_.settings.shard, &simulation_.local_address}) {
+    simulation_.is_end_durable = false;
+    simulation_.settings.tenant += " a name with spaces";
+    start_serving();
+    ++simulation_.settings.id;
+    *changed_field += "1";
+    simulation_.start_warmer();
+    EXPECT_EQ(simulation_.exchange("mg k v\r\n"), "EN\r\n");
+    EXPECT_TRUE(simulation_.is_end_durable);
+  }
+}
+
+TEST_F(WarmerTest, SourceThatRefusesTheMarkersIsUsedAndGetsThemLater) {
+  simulation_.rewrite_requests = [](const std::string& requests) {
+    return absl::StrReplaceAll(requests, {{" N0 J", " Ninvalid J"}});
+  };
+  start_serving();
+  EXPECT_EQ(simulation_.exchange("incr k 1\r\n"), "11\r\n");
+  simulation_.run_ticks(150);
+  EXPECT_EQ(get_state(), WarmingState::kCopied);
+  EXPECT_THAT(simulation_.get_status().last_error, HasSubstr("cannot store a marker"));
+  simulation_.rewrite_requests = nullptr;
+  simulation_.run_ticks(50);
+  EXPECT_EQ(simulation_.ask_source(kMarkerRequest), "VA 1\r\n0\r\n");
+}
+
 TEST_F(WarmerTest, SourceThatHidesItsMarkerIsNotUsed) {
   start_serving();
   ++simulation_.settings.id;
@@ -441,6 +498,25 @@ TEST_F(WarmerTest, CopyContinuesWhileTheSourceMissesAKeyThatItLists) {
   EXPECT_THAT(simulation_.get_status().last_error, HasSubstr("missed 1 keys"));
   simulation_.rewrite_requests = nullptr;
   simulation_.run_ticks(110);
+  EXPECT_EQ(get_state(), WarmingState::kCopied);
+  EXPECT_EQ(get_local_value("k"), "10");
+}
+
+TEST_F(WarmerTest, CopyEndsWhileListedKeysDisappearButNotBeforeAHiddenKeyIsCopied) {
+  int pass_count = 0;
+  bool hides_key = true;
+  // Each pass copies one new key, and misses another that is deleted after the dump.
+  simulation_.rewrite_requests = [&](const std::string& requests) {
+    simulation_.ask_source("md deleted:" + std::to_string(pass_count) + "\r\n");
+    if (requests.starts_with(kSourceDumpRequest))
+      simulation_.ask_source(fmt::format("ms new:{0} 1\r\nx\r\nms deleted:{0} 1\r\nx\r\n", ++pass_count));
+    return hides_key ? absl::StrReplaceAll(requests, {{"mg k ", "mg absent "}}) : requests;
+  };
+  start_serving();
+  simulation_.run_ticks(1000);
+  EXPECT_EQ(get_state(), WarmingState::kCopying);
+  hides_key = false;
+  simulation_.run_ticks(500);
   EXPECT_EQ(get_state(), WarmingState::kCopied);
   EXPECT_EQ(get_local_value("k"), "10");
 }

@@ -6,6 +6,7 @@ namespace memtide {
 
 struct WarmingSimulation::Connection {
   std::unique_ptr<SessionClient> session;
+  std::string local_address;
   std::string requests;
   std::string replies;
   std::function<void(Result<std::string_view>)> on_read;
@@ -26,6 +27,9 @@ class WarmingSimulation::Link final : public SourceLink {
   void write_bytes(std::string_view bytes) override {
     if (!connection_->is_reset) connection_->requests += bytes;
   }
+  void write_formatted_bytes(Formatter format_bytes) override {
+    write_bytes(format_bytes(connection_->local_address));
+  }
   void read_bytes(std::function<void(Result<std::string_view>)> on_read) override {
     EXPECT_FALSE(connection_->on_read);
     connection_->on_read = std::move(on_read);
@@ -40,7 +44,9 @@ class WarmingSimulation::Port final : public WarmingPort {
   explicit Port(WarmingSimulation& simulation) : simulation_(simulation) {}
 
   Need get_need() const override { return simulation_.need_; }
-  bool has_all_items() const override { return simulation_.is_complete_ || get_need() == Need::kNone; }
+  bool has_all_items(uint64_t dropped_count) const override {
+    return simulation_.complete_dropped_count_ == dropped_count;
+  }
   void submit_ticket(std::shared_ptr<WarmingTicket> ticket) override {
     simulation_.callbacks_.emplace_back(
         [&simulation = simulation_, ticket] { simulation.warmer_->submit_ticket(ticket); });
@@ -59,7 +65,7 @@ void WarmingSimulation::stop_warmer() {
   warmer_.reset();
   callbacks_.clear();
   on_saved_ = nullptr;
-  is_complete_ = false;
+  complete_dropped_count_.reset();
 }
 
 void WarmingSimulation::start_warmer(Warmer::Start start, const SavedWarmer& saved) {
@@ -168,8 +174,10 @@ std::string WarmingSimulation::exchange(SessionClient& client, std::string_view 
 }
 
 std::unique_ptr<SourceLink> WarmingSimulation::open_link() {
-  const auto connection = connections_.emplace_back(std::make_shared<Connection>(Connection{
-      .session = std::make_unique<SessionClient>(&source_client_), .is_reset = refuses_connections}));
+  const auto connection = connections_.emplace_back(
+      std::make_shared<Connection>(Connection{.session = std::make_unique<SessionClient>(&source_client_),
+                                              .local_address = local_address,
+                                              .is_reset = refuses_connections}));
   connection->session->update_config(source_config);
   return std::make_unique<Link>(connection);
 }

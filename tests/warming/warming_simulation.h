@@ -59,7 +59,8 @@ class WarmingSimulation final : private WarmingHost {
                            .max_value_bytes = 20'000};
   // Changes the bytes that the source receives next. It may be empty.
   std::function<std::string(std::string)> rewrite_requests;
-  std::string injected_reply;  // Follows the source's next replies, once.
+  std::string local_address = "10.0.0.1";  // Of new links.
+  std::string injected_reply;              // Follows the source's next replies, once.
   bool is_source_paused = false;
   bool refuses_connections = false;
   bool refuses_dumps = false;
@@ -83,10 +84,12 @@ class WarmingSimulation final : private WarmingHost {
   void select_absent_keys(std::vector<std::string> keys,
                           std::function<void(std::vector<std::string>)> on_selected) override;
   bool is_cache_full() override { return updater_->is_cache_full(0, kTieredCache.page_bytes); }
-  bool has_evicted_items() const override { return updater_->has_evicted_items(); }
+  uint64_t count_dropped_items() const override { return updater_->count_dropped_items(); }
   void save_end(std::function<void(Result<>)> on_saved) override { on_saved_ = std::move(on_saved); }
   void publish_need(WarmingPort::Need need) override { need_ = need; }
-  void publish_completeness(bool has_all_items) override { is_complete_ = has_all_items; }
+  void publish_completeness(std::optional<uint64_t> dropped_count) override {
+    complete_dropped_count_ = dropped_count;
+  }
   UnixSeconds get_unix_time() const override { return tenant.get_unix_time(); }
 
   SessionClient first_client_{tenant};
@@ -96,7 +99,7 @@ class WarmingSimulation final : private WarmingHost {
   std::deque<std::function<void()>> callbacks_;  // For the warmer's thread.
   std::function<void(Result<>)> on_saved_;
   WarmingPort::Need need_ = WarmingPort::Need::kAll;
-  bool is_complete_ = false;
+  std::optional<uint64_t> complete_dropped_count_;
   std::shared_ptr<CacheUpdater> updater_;
   std::optional<Warmer> warmer_;
 };

@@ -531,9 +531,14 @@ bool Session::list_connections(Call& call, const Request& request) {
 // One step. The request stays in the input until the last.
 bool Session::dump_keys(Call& call, const Request& request) {
   const std::shared_ptr<WarmingPort>& warming = context_->tenant.warming_ports[context_->worker_index];
-  if (!dump_cursor_ && warming != nullptr && !warming->has_all_items()) {
-    encode_reply({.text = "BUSY some items are only at the source of warm_from"}, {}, {.status = Status::kOk},
-                 call.unix_now, call.output);
+  const bool is_warming = warming != nullptr && warming->get_need() != WarmingPort::Need::kNone;
+  const auto refuse_dump = [&](std::string_view reply) {
+    encode_reply({.text = reply}, {}, {.status = Status::kOk}, call.unix_now, call.output);
+  };
+  if (is_warming && (!dump_cursor_ || !dump_dropped_count_))
+    dump_dropped_count_ = count_dropped_items(*context_->tenant.cache);
+  if (is_warming && !dump_cursor_ && !warming->has_all_items(*dump_dropped_count_)) {
+    refuse_dump("BUSY some items are only at the source of warm_from");
     return true;
   }
   if (!dump_cursor_) dump_cursor_ = std::make_unique<ListingCursor>();
@@ -549,6 +554,13 @@ bool Session::dump_keys(Call& call, const Request& request) {
     remote_reads_.start_listing_round(call, access, *dump_cursor_);
   }
   if (status != Status::kNotFound) return false;
+  if (is_warming && (dump_cursor_->has_omitted_items ||
+                     dump_dropped_count_ != count_dropped_items(*context_->tenant.cache))) {
+    // A client that reads until END would wait for good.
+    refuse_dump("SERVER_ERROR the dump lacks items that are only at the source of warm_from");
+    call.progress.state = State::kClosed;
+    return false;
+  }
   dump_cursor_.reset();
   encode_reply(request, {}, {.status = Status::kOk}, call.unix_now, call.output);
   return true;

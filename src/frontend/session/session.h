@@ -185,6 +185,7 @@ class Session final {
   std::optional<AuthenticationWait> authentication_wait_;  // Of the next request.
   std::future<std::vector<Statistic>> connection_report_;  // Of a `stats conns` that waits.
   std::unique_ptr<ListingCursor> dump_cursor_;             // Of a dump that has begun.
+  std::optional<uint64_t> dump_dropped_count_;  // count_dropped_items at its start, while the tenant warms.
   WarmingGate warming_gate_;
   uint8_t failed_authentication_count_ = 0;
 };

@@ -27,6 +27,15 @@ struct WarmingTicket {
   std::atomic<bool> is_done{false};
 };
 
+// The items that have left `cache` without a write or an expiry, and so can still be at the source.
+inline uint64_t count_dropped_items(const Cache& cache) {
+  const CacheCounters counters = cache.get_counters();
+  uint64_t count = 0;
+  for (const Cause cause : {Cause::kEvicted, Cause::kRecalled, Cause::kLenderLost, Cause::kCorrupted})
+    count += counters[get_removal_counter(cause)];
+  return count;
+}
+
 // A tenant's warmer, as the workers see it. Thread-safe, and no method blocks.
 class WarmingPort {
  public:
@@ -39,8 +48,9 @@ class WarmingPort {
 
   virtual ~WarmingPort() = default;
   virtual Need get_need() const = 0;
-  // False while a get can find an item at the source that a dump of the cache would omit.
-  virtual bool has_all_items() const = 0;
+  // False if the source can have an item that the cache lacks, while its count_dropped_items is
+  // `dropped_count`.
+  virtual bool has_all_items(uint64_t dropped_count) const = 0;
   virtual void submit_ticket(std::shared_ptr<WarmingTicket> ticket) = 0;
 };
 

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/hash.h"
+#include "migration/warming/source_marker.h"
+
 namespace memtide {
 namespace {
 
@@ -13,15 +16,18 @@ constexpr size_t kMaxBatchKeyCount = 128;
 constexpr uint64_t kMaxBatchBytes = 128 * kKiB;
 // A key's line in the dump. Its request and the reply's header take as much again.
 constexpr int64_t kBytesPerKey = 100;
-// memcached's dump omits items that are locked or move between its LRU lists. `curr_items` shows that, but
-// also counts expired items, so this many short dumps without a new key end the copy too.
-constexpr uint32_t kMaxEmptyPassCount = 3;
-// After a pass without progress. memcached refuses a dump while its crawler is busy.
+// memcached's dump omits items that are locked or move between its LRU lists, so passes repeat until one is
+// complete and finds nothing to do. While items expire or are deleted, none is.
+constexpr uint32_t kMaxPassCount = 4;
+// It bounds the memory. After a pass with this many misses, each miss of the next counts as repeated.
+constexpr size_t kMaxMissedHashCount = 14'000;
+// After a pass without progress or with a short dump. memcached refuses a dump while its crawler is busy.
 constexpr uint32_t kRetryTickCount = std::chrono::seconds(1) / kWarmingTickInterval;
 
 }  // namespace
 
 void BulkCopier::on_tick() {
+  if (state_ == WarmingState::kCopied && must_copy_again()) restart_copy();
   if (state_ != WarmingState::kCopying) return;
   const auto tick_bytes =
       static_cast<int64_t>(settings_.bytes_per_second / (std::chrono::seconds(1) / kWarmingTickInterval));
@@ -31,7 +37,7 @@ void BulkCopier::on_tick() {
   if (pass_ == nullptr) {
     pass_ = std::make_shared<Pass>(Pass{.link = host_.open_link()});
     pass_->link->write_bytes(kSourceDumpRequest);
-    status_.listed_keys = missed_count_ = 0;
+    status_.listed_keys = 0;
   }
   if (!pass_->is_waiting) continue_pass();
 }
@@ -41,13 +47,25 @@ void BulkCopier::cancel_pass() { pass_.reset(); }
 void BulkCopier::restart_copy() {
   cancel_pass();
   set_state(WarmingState::kCopying);
-  empty_pass_count_ = 0;
+  pass_count_ = 0;
+  previous_missed_hashes_ = {};
+  initial_dropped_count_ = host_.count_dropped_items();
   copied_before_pass_ = status_.copied_items;
 }
 
 void BulkCopier::set_state(WarmingState state) {
   state_ = state;
-  publish_completeness();
+  host_.publish_completeness(state == WarmingState::kCopied ? std::optional(initial_dropped_count_)
+                                                            : std::nullopt);
+}
+
+// A key that is gone is not listed again. A source whose lender is silent misses the same key in each pass.
+void BulkCopier::record_miss(std::string_view key) {
+  if (pass_ == nullptr) return;
+  const uint64_t hash = hash_bytes(key, 0);
+  if (pass_->missed_hashes.size() < kMaxMissedHashCount) pass_->missed_hashes.insert(hash);
+  if (previous_missed_hashes_.size() == kMaxMissedHashCount || previous_missed_hashes_.contains(hash))
+    ++pass_->repeated_miss_count;
 }
 
 void BulkCopier::continue_pass() {
@@ -108,17 +126,20 @@ void BulkCopier::fetch_keys(const std::vector<std::string>& keys) {
 }
 
 void BulkCopier::finish_pass() {
+  previous_missed_hashes_ = std::move(pass_->missed_hashes);
+  const uint64_t repeated_miss_count = pass_->repeated_miss_count;
   cancel_pass();
+  if (must_copy_again()) return restart_copy();
   const bool has_copied = std::exchange(copied_before_pass_, status_.copied_items) != status_.copied_items;
-  // A source whose lender is silent misses items that it still has. One that is gone is not listed again.
-  if (missed_count_ > 0)
-    status_.last_error = fmt::format("the source has missed {} keys that it lists", missed_count_);
-  empty_pass_count_ = has_copied || missed_count_ > 0 ? 0 : empty_pass_count_ + 1;
-  if (empty_pass_count_ >= (status_.listed_keys >= status_.source_items ? 1 : kMaxEmptyPassCount)) {
-    set_state(WarmingState::kCopied);
-  } else if (!has_copied) {
-    retry_tick_count_ = kRetryTickCount;
+  const bool is_short = status_.listed_keys < status_.source_items;  // That also counts expired items.
+  if (repeated_miss_count > 0) {
+    status_.last_error = fmt::format("the source has missed {} keys that it lists", repeated_miss_count);
+  } else if (++pass_count_ == kMaxPassCount ||
+             (!has_copied && !is_short && previous_missed_hashes_.empty())) {
+    previous_missed_hashes_ = {};
+    return set_state(WarmingState::kCopied);
   }
+  if (!has_copied || is_short) retry_tick_count_ = kRetryTickCount;
 }
 
 void BulkCopier::fail_pass(std::string error) {

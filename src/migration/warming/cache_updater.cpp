@@ -135,11 +135,7 @@ bool CacheUpdater::is_cache_full(uint64_t size_bytes, uint32_t page_bytes) const
       std::max(size_bytes, (uint64_t{usage.local_pages} + usage.remote_pages) * page_bytes);
   return static_cast<double>(usage.live_bytes + usage.index_bytes) >
              kFullShare * static_cast<double>(capacity_bytes) ||
-         has_evicted_items();
-}
-
-bool CacheUpdater::has_evicted_items() const {
-  return environment_.cache.get_counters()[Counter::kEvictedItems] > initial_eviction_count_;
+         environment_.cache.get_counters()[Counter::kEvictedItems] > initial_eviction_count_;
 }
 
 void CacheUpdater::stop() {

@@ -34,7 +34,7 @@ class CacheUpdater : public std::enable_shared_from_this<CacheUpdater> {
                           std::function<void(std::vector<std::string>)> on_selected);
   // `size_bytes` is the tenant's.
   bool is_cache_full(uint64_t size_bytes, uint32_t page_bytes) const;
-  bool has_evicted_items() const;
+  uint64_t count_dropped_items() const { return memtide::count_dropped_items(environment_.cache); }
 
   UnixSeconds get_unix_time() const { return environment_.get_unix_time(); }
 

@@ -25,7 +25,7 @@ SourceReply make_error_reply(std::string_view line) {
   const auto is_prefix = [&](std::string_view prefix) { return line.starts_with(prefix); };
   if (std::ranges::none_of(std::array{"ERROR", "CLIENT_ERROR ", "SERVER_ERROR ", "BUSY "}, is_prefix))
     return {.text = "the source has sent a malformed reply"};
-  return {.type = is_prefix("CLIENT_ERROR ") ? Type::kRefusal : Type::kError,
+  return {.type = is_prefix("CLIENT_ERROR ") ? Type::kRefusal : Type::kFailure,
           .text = fmt::format("the source replied {:?}", line.substr(0, kMaxQuotedBytes))};
 }
 
@@ -73,14 +73,6 @@ std::string format_source_delete(std::string_view key) {
 
 std::string format_source_token_release(std::string_view key) {
   return fmt::format("md {} I\r\n", format_meta_key(key));
-}
-
-std::string format_marker_fetch(std::string_view tenant) {
-  return fmt::format("mg {}{} v f t\r\n", kMarkerPrefix, tenant);
-}
-
-std::string format_marker_store(std::string_view command, std::string_view tenant, std::string_view value) {
-  return fmt::format("{} {}{} 0 0 {}\r\n{}\r\n", command, kMarkerPrefix, tenant, value.size(), value);
 }
 
 void SourceReplyParser::append_bytes(std::string_view bytes) {
@@ -134,8 +126,9 @@ SourceReply SourceReplyParser::parse_line(std::string_view line) {
   const std::string_view code = take_token(fields);
   if (code == "EN") return {.type = Type::kMiss};
   if (code == "END") return {.type = Type::kEnd};
-  if (code == "HD" || code == "NF" || code == "OK" || code == "STORED") return {.type = Type::kConfirmation};
-  if (code == "NOT_STORED") return {.type = Type::kNotStored};
+  if (code == "HD" || code == "NF" || code == "OK") return {.type = Type::kConfirmation};
+  if (code == "EX") return {.type = Type::kExists};
+  if (code == "NS") return {.type = Type::kFailure, .text = "the source has not stored an item"};
   if (code != "STAT") return make_error_reply(line);
   SourceReply reply{.type = Type::kStatistic, .text = std::string(take_token(fields))};
   if (!parse_number(take_token(fields), reply.number)) reply.number = 0;

@@ -25,14 +25,6 @@ std::string format_source_delete(std::string_view key);
 // Lets the next client win the recache token of a stale item.
 std::string format_source_token_release(std::string_view key);
 
-// The marker is an item at the source that tells a server without a record that `tenant` has begun to warm
-// from it. Its value is the WarmingRecord's id, or kEndedMarkerValue.
-inline constexpr std::string_view kMarkerPrefix = "memtide:warm_from:";
-inline constexpr std::string_view kEndedMarkerValue = "ended";
-std::string format_marker_fetch(std::string_view tenant);
-// `command` is `add` or `set`.
-std::string format_marker_store(std::string_view command, std::string_view tenant, std::string_view value);
-
 inline constexpr size_t kValuePieceBytes = 64 * kKiB;
 
 struct SourceReply {
@@ -43,8 +35,9 @@ struct SourceReply {
     kSkipped,       // An item that is too large, stale, about to expire, or reserved for a refill.
     kWonToken,      // A skipped item, whose recache token the fetch has won.
     kConfirmation,  // Of a delete, a flush or a store.
-    kNotStored,
+    kExists,
     kRefusal,    // A CLIENT_ERROR, which `text` describes. The stream is still usable.
+    kFailure,    // Likewise for another error line, or an item that is not stored.
     kStatistic,  // `text` is its name. `number` is 0 unless its value is a number.
     kListedKey,  // `text` is the key, and `number` the size of its item.
     kEnd,        // Of statistics or a dump.
@@ -52,7 +45,7 @@ struct SourceReply {
   };
 
   bool operator==(const SourceReply&) const = default;
-  bool is_error() const { return type == Type::kError || type == Type::kRefusal; }
+  bool is_error() const { return type == Type::kError || type == Type::kRefusal || type == Type::kFailure; }
 
   Type type = Type::kError;
   std::string text;

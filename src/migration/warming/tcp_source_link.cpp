@@ -43,8 +43,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write_bytes(std::string_view bytes) {
+    if (!is_connected_)
+      return write_formatted_bytes([text = std::string(bytes)](std::string_view) { return text; });
     unsent_bytes_.append(bytes);
     start_write();
+  }
+
+  void write_formatted_bytes(SourceLink::Formatter format_bytes) {
+    if (is_connected_) return write_bytes(format_bytes(local_address_));
+    early_writes_.push_back(std::move(format_bytes));
   }
 
   void read_bytes(std::function<void(Result<std::string_view>)> on_read) {
@@ -69,6 +76,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
           std::ignore = socket_.set_option(tcp::no_delay(true), ignored);
           fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
           is_connected_ = true;
+          local_address_ = socket_.local_endpoint(ignored).address().to_string();
+          for (const SourceLink::Formatter& format_bytes : std::exchange(early_writes_, {}))
+            unsent_bytes_ += format_bytes(local_address_);
           start_write();
           start_read();
         });
@@ -127,6 +137,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const HostPort own_address_;
   bool is_connected_ = false;
   std::optional<std::string> error_;
+  std::string local_address_;
+  std::vector<SourceLink::Formatter> early_writes_;  // Until it has connected.
   std::string unsent_bytes_;
   std::string sent_bytes_;  // Of the write in progress.
   std::array<char, kReadBytes> buffer_{};
@@ -141,6 +153,9 @@ class TcpSourceLink final : public SourceLink {
   TcpSourceLink& operator=(const TcpSourceLink&) = delete;
 
   void write_bytes(std::string_view bytes) override { connection_->write_bytes(bytes); }
+  void write_formatted_bytes(Formatter format_bytes) override {
+    connection_->write_formatted_bytes(std::move(format_bytes));
+  }
   void read_bytes(std::function<void(Result<std::string_view>)> on_read) override {
     connection_->read_bytes(std::move(on_read));
   }

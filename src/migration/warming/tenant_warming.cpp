@@ -12,15 +12,6 @@ namespace {
 
 namespace asio = boost::asio;
 
-WarmingSettings make_settings(const TenantConfig& config, const WarmingFile& file) {
-  return {.tenant = config.name,
-          .source = to_string(config.warm_from.value()),
-          .id = file.get_id(config),
-          .timeout = config.warm_timeout,
-          .bytes_per_second = config.warm_bandwidth,
-          .max_value_bytes = config.max_value_bytes};
-}
-
 template <typename Function>
 auto run_and_wait(asio::io_context& context, Function function) {
   return asio::post(context, asio::use_future(std::move(function))).get();
@@ -35,8 +26,12 @@ class TenantWarming::Mailbox final : public WarmingPort {
 
   Need get_need() const override { return need_; }
   void set_need(Need need) { need_ = need; }
-  bool has_all_items() const override { return is_complete_ || need_ == Need::kNone; }
-  void set_complete(bool is_complete) { is_complete_ = is_complete; }
+  bool has_all_items(uint64_t dropped_count) const override {
+    return dropped_count == complete_dropped_count_;
+  }
+  void set_completeness(std::optional<uint64_t> dropped_count) {
+    complete_dropped_count_ = dropped_count.value_or(kIncomplete);
+  }
 
   void submit_ticket(std::shared_ptr<WarmingTicket> ticket) override {
     const bool is_posted = post_task([ticket](TenantWarming& owner) {
@@ -61,8 +56,10 @@ class TenantWarming::Mailbox final : public WarmingPort {
   }
 
  private:
+  static constexpr uint64_t kIncomplete = UINT64_MAX;
+
   std::atomic<Need> need_{Need::kAll};
-  std::atomic<bool> is_complete_{false};
+  std::atomic<uint64_t> complete_dropped_count_{kIncomplete};
   std::mutex mutex_;
   TenantWarming* owner_;
 };
@@ -97,7 +94,7 @@ void TenantWarming::start_warming(const std::optional<SavedWarmer>& saved) {
     Warmer::Start start = saved && !saved->has_invalid_items ? Warmer::Start::kResumed : Warmer::Start::kNew;
     if (file.has_ended(config_))
       start = file.is_end_saved(config_) ? Warmer::Start::kEnded : Warmer::Start::kEnding;
-    warmer_.emplace(static_cast<WarmingHost&>(*this), make_settings(config_, file), start,
+    warmer_.emplace(static_cast<WarmingHost&>(*this), service_.make_settings(config_), start,
                     saved.value_or(SavedWarmer()));
     for (std::shared_ptr<WarmingTicket>& ticket : std::exchange(early_tickets_, {}))
       warmer_->submit_ticket(std::move(ticket));
@@ -108,7 +105,7 @@ void TenantWarming::start_warming(const std::optional<SavedWarmer>& saved) {
 void TenantWarming::update_config(const TenantConfig& config) {
   run_and_wait(service_.get_context(), [&] {
     config_ = config;
-    warmer_.value().update_settings(make_settings(config, service_.get_file()));
+    warmer_.value().update_settings(service_.make_settings(config));
   });
 }
 
@@ -163,6 +160,8 @@ void TenantWarming::save_end(std::function<void(Result<>)> on_saved) {
 
 void TenantWarming::publish_need(WarmingPort::Need need) { mailbox_->set_need(need); }
 
-void TenantWarming::publish_completeness(bool has_all_items) { mailbox_->set_complete(has_all_items); }
+void TenantWarming::publish_completeness(std::optional<uint64_t> dropped_count) {
+  mailbox_->set_completeness(dropped_count);
+}
 
 }  // namespace memtide

@@ -44,10 +44,10 @@ class TenantWarming final : private WarmingHost {
   void select_absent_keys(std::vector<std::string> keys,
                           std::function<void(std::vector<std::string>)> on_selected) override;
   bool is_cache_full() override { return updater_->is_cache_full(config_.size_bytes, page_bytes_); }
-  bool has_evicted_items() const override { return updater_->has_evicted_items(); }
+  uint64_t count_dropped_items() const override { return updater_->count_dropped_items(); }
   void save_end(std::function<void(Result<>)> on_saved) override;
   void publish_need(WarmingPort::Need need) override;
-  void publish_completeness(bool has_all_items) override;
+  void publish_completeness(std::optional<uint64_t> dropped_count) override;
   UnixSeconds get_unix_time() const override { return updater_->get_unix_time(); }
   // Returns a callback for any thread, which runs `callback` on the warming thread unless this object is
   // gone.

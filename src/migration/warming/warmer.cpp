@@ -110,10 +110,9 @@ void Warmer::on_tick() {
   if (write_job_count_ > 0 && ++unconfirmed_tick_count_ > timeout_tick_count)
     return end_warming("a write has waited for warm_timeout: " + status_.last_error);
   if (retry_tick_count_ > 0) --retry_tick_count_;
-  copier_.publish_completeness();
   if (retry_tick_count_ == 0) link_ == nullptr ? open_link() : request_statistics();
   const bool may_copy = phase_ == Phase::kServing || (phase_ == Phase::kBeforeCutover && !is_copy_postponed_);
-  if (may_copy && write_counts_ && is_marked_ && !is_unreachable_) copier_.on_tick();
+  if (may_copy && write_counts_ && checked_markers_.all() && !is_unreachable_) copier_.on_tick();
 }
 
 void Warmer::open_link() {
@@ -127,7 +126,10 @@ void Warmer::open_link() {
 
 void Warmer::request_statistics() {
   const bool has_client = phase_ == Phase::kBeforeCutover && !queued_jobs_.empty();
-  send_request(SentRequest::Type::kMarkerFetch, format_marker_fetch(settings_.tenant));
+  for (const Marker marker : kMarkers) {
+    sent_requests_.push_back({.type = SentRequest::Type::kMarkerFetch, .marker = marker});
+    send_marker_fetch(*link_, settings_, marker);
+  }
   send_request(has_client ? SentRequest::Type::kCutoverStatistics : SentRequest::Type::kStatistics,
                kSourceStatisticsRequest);
   retry_tick_count_ = kStatisticsTickCount;
@@ -143,7 +145,7 @@ void Warmer::advance_job(const std::shared_ptr<Job>& job) {
   if (phase_ == Phase::kBeforeCutover && !job->is_bulk) return queued_jobs_.push_back(job);
   if (phase_ == Phase::kEnded || (!job->has_writes && (job->has_copied || !has_link || is_unreachable_)))
     return complete_job(*job);
-  if (!has_link || !is_marked_ || has_unchecked_copies_) return queued_jobs_.push_back(job);
+  if (!has_link || !checked_markers_.all() || has_unchecked_copies_) return queued_jobs_.push_back(job);
   send_requests(job);
 }
 
@@ -211,7 +213,7 @@ void Warmer::process_bytes(std::string_view bytes) {
     const auto handle_error = [this, recorded] {
       if (recorded)
         return end_warming(
-            "the source's marker shows an earlier attempt of this tenant, so it may be outdated");
+            "the source's marker shows an earlier attempt of this shard, so it may be outdated");
       const std::string& error = recorded.error();
       if (!sent_requests_.empty() && sent_requests_.front().type == SentRequest::Type::kInvalidation)
         return end_warming("an invalidation has failed: " + error);
@@ -231,7 +233,9 @@ Result<> Warmer::record_reply(SourceReply reply, Replies& replies) {
   const SentRequest request = sent_requests_.front();
   const bool is_piece = reply.type == ReplyType::kValuePiece;
   // Before release 1.6.10, memcached refuses a key in base64.
-  if (reply.type == ReplyType::kRefusal && (request.type != Type::kFetch || !needs_base64(*request.key)))
+  const bool is_refused_key =
+      reply.type == ReplyType::kRefusal && request.type == Type::kFetch && needs_base64(*request.key);
+  if (reply.is_error() && !is_refused_key && request.type != Type::kMarkerStore)
     return tl::unexpected(std::move(reply.text));
   if (request.type >= Type::kStatistics && reply.type == ReplyType::kStatistic) {
     record_statistic(reply);
@@ -244,15 +248,12 @@ Result<> Warmer::record_reply(SourceReply reply, Replies& replies) {
     ++status_.invalidations;
     unconfirmed_tick_count_ = 0;
     has_failed_writes_ = false;
-  } else if (request.type == Type::kMarkerStore && reply.type == ReplyType::kNotStored && !is_marked_) {
+  } else if (request.type == Type::kMarkerStore && reply.type == ReplyType::kExists &&
+             !checked_markers_[static_cast<size_t>(request.marker)]) {
     return make_error("the source has a marker, but does not return it");
-  } else if (request.type == Type::kMarkerStore &&
-             (reply.type == ReplyType::kConfirmation || reply.type == ReplyType::kNotStored)) {
-    is_marked_ = true;
-    ++write_counts_.value().store_count;  // Statistics have preceded it.
-    if (reply.type == ReplyType::kConfirmation) ++status_.source_items;
   } else if (!(request.type == Type::kTokenRelease && reply.type == ReplyType::kConfirmation) &&
-             !(request.type == Type::kMarkerFetch && record_marker(reply, replies)) &&
+             !(request.type == Type::kMarkerFetch && record_marker_fetch(request.marker, reply, replies)) &&
+             !(request.type == Type::kMarkerStore && record_marker_store(request.marker, reply)) &&
              !(request.type == Type::kFetch && record_fetch(request, std::move(reply), replies))) {
     return make_error("the source's reply does not match its request");
   }
@@ -280,7 +281,7 @@ bool Warmer::record_fetch(const SentRequest& request, SourceReply reply, Replies
                                .fetch_number = reply_number_});
       return true;
     case ReplyType::kMiss:
-      if (is_bulk) copier_.record_miss();
+      if (is_bulk) copier_.record_miss(*request.key);
       break;
     case ReplyType::kWonToken:
       // Otherwise no client would refresh the item after the way back.
@@ -298,19 +299,34 @@ bool Warmer::record_fetch(const SentRequest& request, SourceReply reply, Replies
   return true;
 }
 
-// A flush, an eviction or a restart removes the marker.
-bool Warmer::record_marker(const SourceReply& reply, Replies& replies) {
-  const std::string own_value = std::to_string(settings_.id);
+// A flush, an eviction or a restart removes a marker.
+bool Warmer::record_marker_fetch(Marker marker, const SourceReply& reply, Replies& replies) {
   if (reply.type == ReplyType::kMiss) {
-    send_request(SentRequest::Type::kMarkerStore, format_marker_store("add", settings_.tenant, own_value));
-  } else if (reply.type != ReplyType::kValue) {
+    sent_requests_.push_back({.type = SentRequest::Type::kMarkerStore, .marker = marker});
+    send_marker_store(*link_, settings_, marker);
+  } else if (reply.type == ReplyType::kValue && reply.text == std::to_string(settings_.id)) {
+    checked_markers_.set(static_cast<size_t>(marker));
+  } else if (reply.type != ReplyType::kValue && reply.type != ReplyType::kWonToken &&
+             reply.type != ReplyType::kSkipped) {
     return false;
-  } else if (reply.text == own_value) {
-    is_marked_ = true;
-  } else {
+  } else if (!checked_markers_.all()) {  // Afterwards, it is that of a server that has come later.
     replies.has_foreign_marker = true;
     replies.has_outdated_copies |= phase_ == Phase::kBeforeCutover || has_unchecked_copies_;
   }
+  return true;
+}
+
+// A full source can refuse the marker. It has none of an earlier attempt, so its items are used.
+bool Warmer::record_marker_store(Marker marker, const SourceReply& reply) {
+  if (reply.type == ReplyType::kConfirmation) {
+    ++status_.source_items;
+  } else if (reply.is_error()) {
+    if (!checked_markers_.all())
+      status_.last_error = "cannot store a marker for a replacement of this server: " + reply.text;
+  } else if (reply.type != ReplyType::kExists) {
+    return false;
+  }
+  checked_markers_.set(static_cast<size_t>(marker));
   return true;
 }
 
@@ -384,10 +400,6 @@ void Warmer::close_link() {
   for (const SentRequest& request : std::exchange(sent_requests_, {})) {
     if (request.job != nullptr && std::exchange(request.job->unanswered_count, 0) > 0)
       queued_jobs_.push_back(request.job);
-    // Whether the source has counted that store is unknown, and it must not pass for a client's.
-    if (request.type == SentRequest::Type::kMarkerStore && phase_ == Phase::kServing &&
-        !has_unchecked_copies_)
-      write_counts_.reset();
   }
 }
 
@@ -437,9 +449,8 @@ void Warmer::mark_end() {
   if (is_end_marked_ || retry_tick_count_ > 0) return;
   retry_tick_count_ = std::max(kEndRetryTickCount, count_ticks(settings_.timeout));
   link_ = host_.open_link();
-  link_->write_bytes(format_marker_store("set", settings_.tenant, kEndedMarkerValue));
-  link_->read_bytes([this](const Result<std::string_view>& bytes) {
-    is_end_marked_ = bytes && bytes->starts_with("STORED");
+  send_end_markers(*link_, settings_, [this](bool is_marked) {
+    is_end_marked_ = is_marked;
     retry_tick_count_ = kEndRetryTickCount;
     link_.reset();
   });

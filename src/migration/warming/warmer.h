@@ -9,11 +9,13 @@
 // write executes, which then replaces it; or it is dropped with its connection.
 //
 // A server that has lost the record of that end must not begin again. So no key is requested before the
-// source has a marker with the record's id, and any other marker ends warming.
+// source has this shard's markers with the record's id, or has refused to store them. Any other value ends
+// warming.
 //
 // It has no I/O, clock or thread of its own. Not thread-safe.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -22,6 +24,7 @@
 
 #include "migration/handover/saved_warming.h"
 #include "migration/warming/bulk_copier.h"
+#include "migration/warming/source_marker.h"
 
 namespace memtide {
 
@@ -80,6 +83,7 @@ class Warmer {
     std::shared_ptr<Job> job;
     const std::string* key = nullptr;  // Of a fetch, in the job's ticket.
     UnixSeconds send_time = 0;
+    Marker marker = Marker::kShardName;
   };
 
   // What the replies of one read have brought.
@@ -92,7 +96,7 @@ class Warmer {
   };
 
   void open_link();
-  // Also checks the marker.
+  // Also checks the markers.
   void request_statistics();
   void send_request(SentRequest::Type type, std::string_view bytes);
   // Sends the job's next requests, or queues it, or completes it.
@@ -105,9 +109,10 @@ class Warmer {
   void process_bytes(std::string_view bytes);
   // For the oldest request. Fails if `reply` does not answer it.
   Result<> record_reply(SourceReply reply, Replies& replies);
-  // These two return false if `reply` does not answer the request.
+  // These three return false if `reply` does not answer the request.
   bool record_fetch(const SentRequest& request, SourceReply reply, Replies& replies);
-  bool record_marker(const SourceReply& reply, Replies& replies);
+  bool record_marker_fetch(Marker marker, const SourceReply& reply, Replies& replies);
+  bool record_marker_store(Marker marker, const SourceReply& reply);
   void record_statistic(const SourceReply& reply);
   void compare_write_counts(Replies& replies);
   void apply_replies(Replies replies);
@@ -117,7 +122,7 @@ class Warmer {
   void fail_link(const std::string& error);
   void end_warming(const std::string& cause);
   void save_end();
-  // Tries to change the marker to kEndedMarkerValue, for a server with an outdated record or none.
+  // Tries to make the markers stale, for a server with an outdated record or none.
   void mark_end();
   void set_phase(Phase phase);
 
@@ -138,7 +143,7 @@ class Warmer {
   bool is_unreachable_ = false;     // From a failure until the next statistics.
   bool has_failed_writes_ = false;  // A link has failed since the last confirmed invalidation.
 
-  bool is_marked_ = false;  // The source has had the marker of this record.
+  std::bitset<kMarkers.size()> checked_markers_;  // The source has had those of this record, or refused them.
   bool is_end_marked_ = false;
 
   std::optional<SourceWriteCounts> write_counts_;  // Of the latest complete statistics.

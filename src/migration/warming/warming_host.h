@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,9 +31,13 @@ struct CopiedItem {
 // One connection to the source. Destroying it closes it, and cancels its callback.
 class SourceLink {
  public:
+  using Formatter = std::function<std::string(std::string_view local_address)>;
+
   virtual ~SourceLink() = default;
   // Buffers without a limit, also while it connects. A failure shows in the next read.
   virtual void write_bytes(std::string_view bytes) = 0;
+  // Likewise for bytes that depend on the IP address of this end, which is known once it has connected.
+  virtual void write_formatted_bytes(Formatter format_bytes) = 0;
   // One at a time. The callback may destroy the link.
   virtual void read_bytes(std::function<void(Result<std::string_view>)> on_read) = 0;
 };
@@ -51,14 +56,15 @@ class WarmingHost {
                                   std::function<void(std::vector<std::string>)> on_selected) = 0;
   // True if further items could displace others.
   virtual bool is_cache_full() = 0;
-  // Since the start of warming, or of this program.
-  virtual bool has_evicted_items() const = 0;
+  // See memtide::count_dropped_items.
+  virtual uint64_t count_dropped_items() const = 0;
 
   // Succeeds once the end of warming is durable.
   virtual void save_end(std::function<void(Result<>)> on_saved) = 0;
   virtual void publish_need(WarmingPort::Need need) = 0;
-  // See WarmingPort::has_all_items.
-  virtual void publish_completeness(bool has_all_items) = 0;
+  // The cache has all items while count_dropped_items is `dropped_count`. Nothing while the copy is
+  // incomplete.
+  virtual void publish_completeness(std::optional<uint64_t> dropped_count) = 0;
   virtual UnixSeconds get_unix_time() const = 0;
 
  protected:
@@ -70,6 +76,8 @@ inline constexpr Duration kWarmingTickInterval = std::chrono::milliseconds(10);
 
 struct WarmingSettings {
   std::string tenant;
+  std::string shard;
+  std::string configured_addresses;  // They tell servers with the same IP address apart.
   std::string source;
   uint64_t id = 0;  // Of the WarmingRecord.
   Duration timeout{};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "migration/warming/warming_file.h"
+#include "migration/warming/warming_host.h"
 #include "transport/peer/event_loop.h"
 
 namespace memtide {
@@ -17,7 +18,8 @@ class WarmingService {
   // Reads the file, unless the previous program has passed its `records`.
   WarmingService(const Config& config, const std::filesystem::path& config_path,
                  const std::optional<std::vector<WarmingRecord>>& records = {})
-      : file_(get_state_path(config, config_path, "warming"), config.node.name, records) {}
+      : node_(config.node),
+        file_(get_state_path(config, config_path, "warming"), config.node.name, records) {}
   // Waits for the attempts of mark_end.
   ~WarmingService();
   WarmingService(const WarmingService&) = delete;
@@ -28,7 +30,9 @@ class WarmingService {
   // Replaces that after an upgrade. It does not wait for the disk, and fails only if a thread cannot start.
   Result<> resume_config(const Config& config);
 
-  // Tries for up to 1 s to give the source of `tenant` the marker of the end. Call it on the warming thread.
+  // Requires a prepared configuration with `tenant`.
+  WarmingSettings make_settings(const TenantConfig& tenant) const;
+  // Tries for up to 1 s to mark the end at the source of `tenant`. Call it on the warming thread.
   void mark_end(const TenantConfig& tenant);
 
   WarmingFile& get_file() { return file_; }
@@ -39,6 +43,7 @@ class WarmingService {
  private:
   Result<> start_thread(const Config& config);
 
+  const NodeConfig node_;
   WarmingFile file_;
   std::vector<std::future<void>> mark_attempts_;
   std::optional<EventLoop> loop_;

@@ -29,7 +29,9 @@ Status ItemLister::list_items(ListingCursor& cursor, Visitor visit) {
   bool continues = true;
   for (size_t count = 0; continues && count < kMaxStepHashCount && !cursor.hashes.empty(); ++count) {
     Items items;
-    if (const Status status = find_items(cursor.hashes.back(), items); status != Status::kOk) return status;
+    if (const Status status = find_items(cursor.hashes.back(), items, cursor.has_omitted_items);
+        status != Status::kOk)
+      return status;
     cursor.hashes.pop_back();
     context_.remote_items.reset_round_count();
     for (const ListedItem& item : items) continues = visit(item);
@@ -37,7 +39,7 @@ Status ItemLister::list_items(ListingCursor& cursor, Visitor visit) {
   return Status::kOk;
 }
 
-Status ItemLister::find_items(uint64_t hash, Items& items) {
+Status ItemLister::find_items(uint64_t hash, Items& items, bool& has_omitted_items) {
   std::unique_lock guard(store_.get_index().get_lock(hash));
   for (Candidates candidates = store_.get_index().find_candidates(hash); candidates.find_next();) {
     const IndexEntry entry = candidates.get_entry();
@@ -50,10 +52,12 @@ Status ItemLister::find_items(uint64_t hash, Items& items) {
       decode_chain(*context_.thread.chains.emplace_back(&store_.get_chain(entry)), item);
     } else if (const Lookup lookup = read_remote_item(entry, item); !lookup.is_found()) {
       if (lookup.state == Lookup::State::kNeedsRead) return Status::kNeedsRemoteRead;
+      has_omitted_items |= lookup.state == Lookup::State::kUnreadable;
       if (lookup.state != Lookup::State::kUnavailable) continue;
       guard.unlock();
       // After a long outage, the item is a miss to every other command too.
       const Status status = remote_reader_.wait_for_lender(*lookup.lender);
+      has_omitted_items |= status == Status::kNotFound;
       return status == Status::kNotFound ? Status::kOk : status;
     }
     if (!item.is_expired(context_.unix_now)) items.push_back(describe_item(item, entry));

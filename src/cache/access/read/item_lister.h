@@ -16,6 +16,7 @@ namespace memtide {
 struct ListingCursor {
   uint32_t next_shard = 0;
   std::vector<uint64_t> hashes;  // See Index::append_hashes. They remain of earlier shards. The next is last.
+  bool has_omitted_items = false;  // An item was unreadable, and its loss may not be counted yet.
 };
 
 class ItemLister {
@@ -35,7 +36,7 @@ class ItemLister {
   using Items = absl::InlinedVector<ListedItem, 2>;
 
   // Finds all items with the tag of `hash`. Returns kOk, kNeedsRemoteRead or kWouldBlock.
-  Status find_items(uint64_t hash, Items& items);
+  Status find_items(uint64_t hash, Items& items, bool& has_omitted_items);
   // Sets `item` if the result is kFound.
   Lookup read_remote_item(IndexEntry entry, Item& item);
   ListedItem describe_item(const Item& item, IndexEntry entry);
