@@ -71,11 +71,16 @@ void Connection::end_wait() {
   on_runnable_();
 }
 
-// Each worker is taken to have as many connections, since the other workers' counts change too often.
+// The other workers' counts change too often to read them in each turn. So each is taken to have as many
+// connections as this one, until the buffers are so full that the count decides.
 size_t Connection::get_free_bytes(size_t divisor) const {
   const TenantContext& tenant = context_->tenant;
-  const size_t connection_count = context_->get_counters().connections.size() * tenant.worker_counters.size();
-  return tenant.buffers.get_free_bytes(tenant.buffers.get_max_bytes() / divisor,
+  const size_t limit_bytes = tenant.buffers.get_max_bytes() / divisor;
+  const size_t connection_count =
+      tenant.buffers.get_free_bytes(limit_bytes, limit_bytes) == 0
+          ? tenant.count_open_connections()
+          : context_->get_counters().connections.size() * tenant.worker_counters.size();
+  return tenant.buffers.get_free_bytes(limit_bytes,
                                        (connection_count * sizeof(Connection)) + tenant.tls_state_bytes);
 }
 

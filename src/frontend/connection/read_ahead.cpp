@@ -144,7 +144,7 @@ void ReadAhead::make_registration(TimePoint now) {
     // An open connection may still be abandoned. On a Unix socket, its input can be as old as the pause.
     if (!socket.has_timestamps()) arrival_time = TimePoint::min();
     if (waiting_time.value_or(TimePoint::max()) >= round.start_time || status.has_blocked_replies ||
-        now < arrival_time + PendingWrites::kMinRetryDelay)
+        status.needs_input || now < arrival_time + PendingWrites::kMinRetryDelay)
       return;
     // But the requests that have begun since the round's start may retry a write that the round lacks.
     newer_bytes = source_.count_bytes_since(round.start_time);
