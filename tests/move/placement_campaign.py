@@ -141,11 +141,12 @@ class Campaign:
         self.checker.probe_addresses()
         assert not self.checker.violations, self.checker.violations[:3]
 
-    def move_tenant(self, tenant: str, destination: Machine | None = None) -> Machine:
+    def move_tenant(self, tenant: str, destination: Machine | None = None, *options: str) -> Machine:
         [source] = self.list_homes(tenant)
         destination = destination or self.random.choice(self.list_running(source))
         if destination is not source:
-            self.run_command(source, "move", tenant, "--from", source.server.name, "--to", destination.server.name)
+            self.run_command(source, "move", tenant, "--from", source.server.name, "--to", destination.server.name,
+                             *options)
             self.counts["moves"] += 1
         self.check_homes()
         return destination
@@ -236,10 +237,16 @@ class Campaign:
         machine.change_address()
         self.restart_server(machine, None)
 
-    def draw_guest_machine(self) -> Machine:
-        """One whose file has no table, if there is one, so that a shard that moves there has no other settings."""
-        return min(self.random.sample(self.machines, len(self.machines)),
-                   key=lambda machine: len(machine.server.config["tenant"]))
+    def prepare_spare_machine(self) -> Machine:
+        """Returns one without a shard, a table or an old address."""
+        machine = self.machines[self.random.choice(sorted(set(range(5)) - set(self.origins.values())))]
+        self.clear_machine(machine)
+        self.checker.remove_addresses(lambda endpoint: endpoint[0] == machine.host)
+        machine.server.config["tenant"] = []
+        machine.server.write_config()
+        self.run_command(machine, "reload")
+        self.stop_forwarding(machine)
+        return machine
 
     def draw_backup(self) -> dict[Path, bytes] | None:
         """For restart_server: the current state directory, or an empty one."""
@@ -297,18 +304,19 @@ class Campaign:
         self.heal_fleet()
 
     def replace_home(self, tenant: str) -> None:
-        self.restart_server(self.move_tenant(tenant, self.draw_guest_machine()), {})
+        """The tenant gets the port that the other one would prefer there."""
+        [other] = set(TENANTS) - {tenant}
+        machine = self.prepare_spare_machine()
+        self.restart_server(self.move_tenant(tenant, machine, "--listen", f"0.0.0.0:{self.endpoints[other][1]}"), {})
 
     def restore_after_reuse(self, tenant: str) -> None:
         [other] = set(TENANTS) - {tenant}
-        machine = self.draw_guest_machine()
-        self.clear_machine(machine)
-        self.stop_forwarding(machine)
-        self.move_tenant(tenant, machine)
+        machine = self.move_tenant(tenant, self.prepare_spare_machine())
+        port = self.endpoints[tenant][1]
         backup = machine.server.read_state_files()
         self.move_tenant(tenant)
         self.stop_forwarding(machine)
-        self.move_tenant(other, machine)
+        self.move_tenant(other, machine, "--listen", f"0.0.0.0:{port}")
         if self.random.random() < 0.5:
             self.move_tenant(other)
         self.restart_server(machine, backup)
