@@ -1,6 +1,7 @@
 # Placement and forwarding
 
 [A move](tenant-move.md) copies a tenant and commits. This entry is about the rest: which server serves the shard afterwards, and what its old address does.
+[The shard directory](shard-directory.md) has since replaced the way in which a server learns of a move.
 All figures are measured on loopback, on shared CPUs of a loaded 32-core machine.
 
 ## Records
