@@ -17,7 +17,7 @@ from subprocess import CompletedProcess
 from faults.network_namespace import parse_arguments_in_namespace
 from move.machines import SUBNET, Machine, MachineFleet
 from support.fleet import SEED_COUNT, make_tenant, split_address
-from support.placement import get_placement_path, is_serving, wait_for_current_members
+from support.placement import forget_until_unlisted, get_placement_path, is_serving, wait_for_current_members
 from support.processes import run_memtide, scale_timeout, wait_until
 
 Endpoint = tuple[str, int]
@@ -159,20 +159,9 @@ class Campaign:
         self.run_command(machine, "stop-forwarding")
 
     def forget_server(self, name: str) -> None:
-        """A later record of that server, which gossip is still spreading, would outlast a single command."""
-        def find_listing_machine() -> Machine | None:
-            for machine in self.list_running():
-                document = machine.server.get_json("/v1/members")
-                if any(member["node"] == name for member in document["members"] + document["former_members"]):
-                    return machine
-            return None
-
-        def try_forget() -> bool:
-            if machine := find_listing_machine():
-                self.run_command(machine, "forget", name, expected_code=None)
-            return machine is None and find_listing_machine() is None
-
-        wait_until(try_forget, f"the end of the records of {name}")
+        machines = {machine.server: machine for machine in self.machines}
+        forget_until_unlisted(self.fleet, name,
+                              lambda server: self.run_command(machines[server], "forget", name, expected_code=None))
 
     def heal_fleet(self, *unused: Machine) -> None:
         """Starts every server but `unused`. A shard that has lost its settings gets a table, as in the runbook."""
@@ -204,6 +193,8 @@ class Campaign:
             return next((machine for machine in self.machines if {machine.server.name} == names), None)
 
         home = wait_until(find_home, f"the home of {tenant}", scale_timeout(HEALING_SECONDS))
+        if any(table["name"] == tenant for table in home.server.config["tenant"]):
+            wait_until(lambda: self.list_homes(tenant), f"the start of {tenant}", scale_timeout(HEALING_SECONDS))
         for command in (["audit", "--settle", "10ms"], ["endpoints", "--format", "twemproxy"]):
             result = self.run_command(entry, *command, expected_code=None)
             if self.list_homes(tenant):  # Its home has learned of the move meanwhile.

@@ -6,7 +6,7 @@ import pytest
 
 from support.fleet import is_listening, make_tenant, split_address
 from support.moves import add_server, get_endpoints, list_tenants, move_tenant
-from support.placement import (get_placement_path, get_value, is_serving, restart_with_files,
+from support.placement import (forget_until_unlisted, get_placement_path, get_value, is_serving, restart_with_files,
                                store_value, wait_for_current_members, wait_for_saved_move)
 from support.processes import run_memtide, wait_until
 from support.programs import install_memtide, upgrade_server
@@ -132,6 +132,7 @@ def test_forget_removes_the_shards_of_a_dead_home(fleet, servers):
     home.kill()
     assert "missing shard" in witness.run_command("audit", expected_code=2).stdout
     witness.run_command("forget", "d")
+    forget_until_unlisted(fleet, "d", lambda server: server.run_command("forget", "d", expected_code=None))
     fleet.wait_until_exact()
     source.restart()
     assert list_tenants(source) == []

@@ -9,7 +9,7 @@ import pytest
 
 from support.fleet import is_listening, make_tenant
 from support.moves import add_server, get_endpoints, move_tenant
-from support.placement import get_placement_path, is_serving, wait_for_saved_move
+from support.placement import forget_until_unlisted, get_placement_path, is_serving, wait_for_saved_move
 from support.processes import wait_until
 
 
@@ -84,7 +84,7 @@ def test_destination_aborts_if_its_source_is_forgotten(fleet, servers):
         destination.kill()
     endpoint = move_tenant("carts", source, home)
     source.stop()
-    home.run_command("forget", "b")
+    forget_until_unlisted(fleet, "b", lambda server: server.run_command("forget", "b", expected_code=None))
     assert has_arrival(destination)
     destination.start()
     wait_until(lambda: not has_arrival(destination))

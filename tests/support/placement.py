@@ -1,6 +1,7 @@
 """Shows which server serves a shard, and replaces servers' state directories."""
 
 import json
+from collections.abc import Callable
 from pathlib import Path
 
 from support.fleet import Fleet, Server, Table
@@ -48,3 +49,20 @@ def wait_for_current_members(fleet: Fleet) -> None:
     expected = {server.get_status()["incarnation"] for server in servers}
     wait_until(lambda: all(expected <= {member["incarnation"] for member in server.get_json("/v1/members")["members"]}
                            for server in servers), "the present members on every server")
+
+
+def forget_until_unlisted(fleet: Fleet, name: str, run_forget: Callable[[Server], object]) -> None:
+    """A later record of the server `name`, which gossip is still spreading, would outlast a single command."""
+    def find_listing_server() -> Server | None:
+        for server in fleet.get_running_servers():
+            document = server.get_json("/v1/members")
+            if any(member["node"] == name for member in document["members"] + document["former_members"]):
+                return server
+        return None
+
+    def try_forget() -> bool:
+        if server := find_listing_server():
+            run_forget(server)
+        return server is None and find_listing_server() is None
+
+    wait_until(try_forget, f"the end of the records of {name}")

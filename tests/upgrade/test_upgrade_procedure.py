@@ -131,6 +131,7 @@ def test_a_fleet_upgrade_stops_at_the_first_failure(fleet):
     assert [connection.get_value(b"cart") for connection in connections] == [b"book"] * 3
     third.kill()
     assert "Nothing has changed" in first.run_command("upgrade", "--fleet", expected_code=2).stderr
+    first.run_command("upgrade", "--node", third.name, expected_code=2)
 
 
 @pytest.mark.xfail(reason="`upgrade --fleet` does not skip the servers that already run their installed program",

@@ -395,7 +395,6 @@ void PlacementManager::forward_clients(const Move& move) {
       !address.unix_socket.empty() || is_same_machine(move.source_address, move.destination_address));
   departure.endpoint = std::move(clients.endpoint);
   forwarding_.start_forwarding(id, address, sockets, std::move(clients.relays));
-  exchanges_.announce_directory(file_.node, records_);
 }
 
 void PlacementManager::remove_tenant(const Move& move) {
@@ -406,6 +405,8 @@ void PlacementManager::remove_tenant(const Move& move) {
   lock.lock();
   moving_tenants_.erase(move.tenant);
   log_failure(apply_config(/*must_fit=*/false), "remove the moved tenant");
+  // After the pause, which its handshakes would extend.
+  exchanges_.announce_directory(file_.node, records_);
   const ShardId id = departures_.at(move.tenant).placement.location.id;
   lock.unlock();
   // So that an upgrade can follow the move at once.
@@ -577,8 +578,10 @@ void PlacementManager::sync_records(bool announces) {
   if (!has_caught_up_) return;
   adopted_digest_ = directory_->get_digest();
   const std::set<std::string> moving_tenants = list_moving_tenants();
-  if (follow_directory(records_, *directory_, *config_, moving_tenants))
+  if (follow_directory(records_, *directory_, *config_, moving_tenants)) {
+    update_forwarders();  // A shard that has returned needs the port of its old address.
     log_failure(apply_config(/*must_fit=*/false), "follow a move that the fleet knows");
+  }
   const bool has_published = publish_records(records_, *directory_, file_, *config_, moving_tenants);
   if (records_ != saved_records_) {
     saved_records_ = records_;
