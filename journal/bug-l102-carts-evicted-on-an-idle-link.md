@@ -38,10 +38,14 @@ Real processes, with the tester's script for the link, on 4 shared CPUs:
 The suspected feedback exists, but it only multiplied a loss that had begun. Uploads and read replies use opposite directions of a link, so one-way delays would be
 the better signal. They need a timestamp in the peer protocol, and were not built.
 
+The script with pausing hosts evicted nothing in 6 runs of 6 with its CPUs to one fleet or to light neighbors. With three or four such loads on four CPUs, at a load average of 60,
+4 of 12 runs evicted 43 to 340 carts. Three were traced. In two, at the same instant, uploads fell to 30 to 40 segments a second for about 1 s, against writes of about 50.
+In the third, the tenant left a slow lender, and lost the clean copies there, so its local reserve was gone within 200 ms. That case is not fixed.
+
 ## Cost
 
 - Memory: the script's tenant borrows 82 to 120 MiB instead of 55 to 61. In the simulated row `carts_100`, it borrows 364 pages instead of 272, and its p99 falls from 3.5 to 0.3 ms.
-- The gate still sheds reads on the half-idle link. In five simulated seeds, up to 6% of the gets missed for that, and their items stayed.
+- The gate still sheds reads on the half-idle link. In five simulated seeds, up to 7% of the gets missed for that, and their items stayed.
 - While transfers are urgent after an overload, the gate sheds more reads. On the test's link, which both directions share, reads at 150% of it keep a p99 under 5 ms. Transfers then take
   19% of the link with one borrower, 2% to 8% with 8 to 64, and 39% with 400.
 - Simulated, no row of the matrix fails a get, and database reads rise by at most 2%. In `link_500mbit`, tenants that become full no longer inherit the reserve of an earlier overflow,
