@@ -41,7 +41,8 @@ Both cases need an empty or outdated disk, a majority that has missed the move, 
   The alternative is to need both other seeds for each restart of a seed, which makes one dead seed stop the restarts of the others.
 - A majority of the members need not overlap a majority of the seeds. Every server learns of a move within seconds, so this needs a partition that began about then.
 
-A fleet with one seed has no second copy to wait for when that seed starts. It asks three of its saved members, if it has any.
+A fleet with one seed, or one name for its seeds, has no second copy to wait for when that seed starts. It asks the name's addresses and three saved members, if it has any.
+A single seed with an empty disk therefore serves a shard that has left it, for 1 to 2 s in a tester's runs, as in 0.4.0.
 
 ## Cost
 

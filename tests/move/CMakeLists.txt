@@ -1,5 +1,5 @@
 memtide_add_test(move SOURCES copy_pacer_test.cpp move_protocol_test.cpp moved_cache_test.cpp socket_channel_test.cpp
   DEPENDS memtide_migration_move memtide_sim_cache)
 target_sources(move_test PRIVATE move_simulation.cpp)
-memtide_add_test(placement SOURCES evacuation_plan_test.cpp forwarder_test.cpp placement_records_test.cpp
+memtide_add_test(placement SOURCES directory_sync_test.cpp evacuation_plan_test.cpp forwarder_test.cpp placement_records_test.cpp
   DEPENDS memtide_cli_control memtide_cli_inspection memtide_server)

@@ -289,7 +289,7 @@ class Campaign:
         previous_name = origin.server.name
         origin.change_host_name()
         origin.server.replace_state_files({})
-        origin.server.start_without_seeds()
+        origin.server.start()
         self.check_homes()
         self.forget_server(previous_name)
         self.heal_fleet()

@@ -6,6 +6,7 @@ import pytest
 
 from support.fleet import is_listening, make_tenant, split_address
 from support.moves import add_server, get_endpoints, list_tenants, move_tenant
+from support.namespace import replace_hosts_file
 from support.placement import (forget_until_unlisted, get_placement_path, get_value, is_serving, restart_with_files,
                                store_value, wait_for_current_members, wait_for_saved_move)
 from support.processes import run_memtide, wait_until
@@ -117,6 +118,10 @@ def test_replaced_home_keeps_the_port_of_its_lost_shard_free_and_reports_the_sha
         assert "may use that port" in other.run_command("move", "prices", "--to", name, "--listen", address,
                                                         expected_code=1).stderr
 
+    home.config["tenant"] = [make_tenant("search", "16MiB", listen=address)]
+    home.write_config()
+    assert "may use that port" in home.run_command("reload", expected_code=1).stderr
+
     home.config["tenant"] = [make_tenant("carts", "16MiB", shard="a", listen=address)]
     home.apply_config()
     assert get_endpoints(witness, "carts") == {"a": split_address(address)}
@@ -204,7 +209,8 @@ def test_old_address_forwards_to_a_replaced_home(fleet, has_operator_key):
 
 
 def rename_server(server, name):
-    server.kill()
+    if server.is_running():
+        server.kill()
     server.replace_state_files({})
     server.name = server.config["node"]["name"] = name
     server.start()
@@ -229,6 +235,52 @@ def test_replacements_under_other_names_keep_their_shards(fleet, servers):
     assert get_endpoints(witness, "carts") == {"a": split_address(address)}
     assert move_tenant("carts", home, source) == source.get_endpoint("carts")
     assert get_endpoints(witness, "carts") == {"a": source.get_endpoint("carts")}
+
+
+def test_replacement_under_another_name_takes_a_table_later(fleet, servers):
+    source, home, *_ = servers
+    address = fleet.reserve_address()
+    move_tenant("carts", source, home, "--listen", address)
+    wait_for_saved_move(source, "carts", 1)
+    rename_server(home, "b2")
+    home.config["tenant"] = [make_tenant("carts", "16MiB", shard="a", listen=address)]
+    home.apply_config()
+    assert is_serving(home, "carts")
+
+
+def test_new_server_at_the_address_of_a_forgotten_one_starts_a_new_shard(fleet, servers):
+    *seeds, retired = servers
+    move_tenant("prices", retired, seeds[1])
+    retired.stop()
+    for seed in seeds:
+        wait_for_saved_move(seed, "prices", 1)
+        seed.run_command("forget", "d", expected_code=None)
+    rename_server(retired, "e")
+    assert retired.get_tenant_status("prices")["shard"] == "e" and is_serving(retired, "prices")
+
+
+def test_running_server_that_is_forgotten_by_mistake_keeps_its_tenant(servers):
+    source, _, witness, home = servers
+    endpoint = move_tenant("carts", source, home)
+    store_value(endpoint, b"1")
+    wait_for_saved_move(witness, "carts", 1)
+    [shard] = witness.get_json("/v1/shards")["moved_shards"]
+    headers = {"Memtide-Nonce": witness.get_json("/v1/nonce")["nonce"], "Content-Type": "application/json"}
+    assert witness.send_request("/v1/forget", "POST", json.dumps({"node": "d"}), headers)[0] == 200
+    wait_until(lambda: home.get_status()["moved_shards"][0]["revision"] > shard["revision"])
+    assert get_value(endpoint) == b"1" and not home.get_status()["moved_shards"][0]["removed"]
+
+
+@pytest.mark.own_network
+def test_replaced_seed_asks_every_address_of_the_seeds_name(fleet):
+    hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    replace_hosts_file(fleet.directory, {"seeds": hosts})
+    source, home, _ = [add_server(fleet, host, peer_listen=f"{host}:7400", seeds=["seeds:7400"]) for host in hosts]
+    source.config["tenant"] = [make_tenant("carts", "16MiB")]
+    fleet.start()
+    move_tenant("carts", source, home)
+    restart_with_files(source, {})
+    assert not is_listening(source.get_endpoint("carts"))
 
 
 def test_reload_starts_no_shard_that_another_server_has(fleet, servers):
@@ -265,3 +317,17 @@ def test_seed_without_its_files_waits_for_a_seed_that_has_saved_the_move(servers
     wait_until(lambda: source.is_healthy() or "waiting_for_seeds" in source.read_log())
     if is_listening(source.get_endpoint("carts")):
         pytest.fail("the source serves the moved shard")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a reload checks the directory's ports")
+def test_start_gives_no_reserved_port_to_a_new_table(fleet, servers):
+    source, _, _, home = servers
+    address = fleet.reserve_address()
+    move_tenant("carts", source, home, "--listen", address)
+    home.config["tenant"].append(make_tenant("search", "16MiB", listen=address))
+    home.kill()
+    home.replace_state_files({})
+    home.start_without_seeds()
+    wait_until(lambda: home.is_healthy() or "placement_failed" in home.read_log())
+    if is_listening(split_address(address)):
+        pytest.fail("the port of carts serves search")

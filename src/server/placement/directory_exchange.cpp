@@ -25,7 +25,8 @@ constexpr size_t kSampledMemberCount = 3;
 struct Summary {
   // Release 0.4.0 has only the first two.
   void visit_state(auto& visit) {
-    visit(digest, entries.locations, entries.ports, sender_address, confirms_save, operator_proof, secrets);
+    visit(digest, entries.locations, entries.ports, sender_address, confirms_save, operator_proof, secrets,
+          directory_id);
   }
 
   uint64_t digest = 0;
@@ -34,10 +35,12 @@ struct Summary {
   bool confirms_save = false;
   std::string operator_proof;  // These two are for offer_secrets.
   ShardSecrets secrets;
+  uint64_t directory_id = 0;
 };
 
 Summary make_summary(const ShardDirectory& directory, uint64_t peer_digest) {
-  Summary summary{.digest = directory.get_digest(), .confirms_save = true};
+  Summary summary{
+      .digest = directory.get_digest(), .confirms_save = true, .directory_id = directory.get_id()};
   if (summary.digest != peer_digest) summary.entries = directory.list_entries();
   return summary;
 }
@@ -64,7 +67,7 @@ asio::awaitable<bool> exchange_directory_with(std::shared_ptr<ShardDirectory> di
       co_await connector.connect_peer(socket, peer_address, Channel::kPlacement, 0, {}, &failure);
   // The server has the cluster key, but another page size or protocol. It can know no move of this one.
   if (!session && failure == ConnectFailure::kOtherIncarnation) {
-    directory->record_exchange(peer_address, "");
+    directory->record_exchange(peer_address, "", /*is_other_server=*/true);
     co_return true;
   }
   if (!session) co_return false;
@@ -79,7 +82,7 @@ asio::awaitable<bool> exchange_directory_with(std::shared_ptr<ShardDirectory> di
   directory->merge_entries(answer->entries);
   const std::string update = encode_state(make_summary(*directory, answer->digest));
   const bool is_sent = co_await exchange.send_message(update);
-  directory->record_exchange(peer_address, local_host);
+  directory->record_exchange(peer_address, local_host, answer->directory_id != directory->get_id());
   if (goal == ExchangeGoal::kMerge || !answer->confirms_save) co_return is_sent;
   const std::optional<Summary> confirmation = co_await exchange.receive_message<Summary>();
   co_return confirmation.has_value();
@@ -123,7 +126,8 @@ asio::awaitable<void> answer_directory_exchange(std::shared_ptr<ShardDirectory> 
   const std::optional<Summary> update = co_await exchange.receive_message<Summary>();
   if (!update) co_return;
   directory->merge_entries(update->entries);
-  directory->record_exchange(request->sender_address, local_host);
+  directory->record_exchange(request->sender_address, local_host,
+                             update->directory_id != directory->get_id());
   for (const auto& [id, secret] : update->secrets) {
     if (has_operator_key(*update, exchange, operator_key) &&
         directory->find_location(id).is_signed_with(secret))
@@ -139,52 +143,105 @@ asio::awaitable<void> answer_directory_exchange(std::shared_ptr<ShardDirectory> 
   co_await exchange.send_message(confirmation);
 }
 
-bool DirectoryQuorum::run_round(const PeerConnector& connector, const std::stop_token& stop) {
-  std::set<std::string> tried_addresses;
-  size_t pending_count = 0;
-  asio::io_context context(1);
-  const auto start_exchange = [&](const std::string& address) {
-    if (has_answered(address) || !tried_addresses.insert(address).second) return;
-    ++pending_count;
+asio::ip::udp get_peer_protocol(const NodeConfig& node) {
+  return node.peer_listen.host.find(':') == std::string::npos ? asio::ip::udp::v4() : asio::ip::udp::v6();
+}
+
+// The exchanges of one call of run_round, and their loop.
+class DirectoryQuorum::Round {
+ public:
+  Round(DirectoryQuorum& quorum, const PeerConnector& connector, std::stop_token stop)
+      : quorum_(quorum),
+        connector_(connector),
+        stop_(std::move(stop)),
+        resolver_(get_peer_protocol(quorum.peers_.node)) {}
+
+  void start_exchange(const std::string& address) {
+    if (!quorum_.has_answered(address)) start_exchange_at(address, address);
+  }
+
+  // One name can have the addresses of several seeds, and its first may be this server's.
+  void start_seed_exchanges(const std::string& seed) {
+    if (quorum_.has_answered(seed)) return;
+    start_exchange(seed);
+    ++pending_count_;
+    asio::co_spawn(context_, resolver_.resolve_address(seed),
+                   [this, seed](const std::exception_ptr& exception,
+                                const Result<AddressResolver::Endpoints>& endpoints) {
+                     --pending_count_;
+                     if (exception || !endpoints || endpoints->size() == 1) return;
+                     has_shared_seed_name_ = true;
+                     for (const AddressResolver::Endpoint& endpoint : *endpoints) {
+                       const std::string host = format_ip_address(get_ip_address(*endpoint.data()));
+                       start_exchange_at(to_string(HostPort{host, endpoint.port()}), seed);
+                     }
+                   });
+  }
+
+  // Also returns once no exchange is left.
+  void run_until(TimePoint deadline, const std::function<bool()>& is_done) {
+    context_.restart();
+    while (pending_count_ > 0 && !is_done() && !stop_.stop_requested() && Clock::now() < deadline)
+      context_.run_one_for(kPollInterval);
+  }
+
+  bool is_full() const { return pending_count_ >= kMaxMemberExchangeCount; }
+  bool has_shared_seed_name() const { return has_shared_seed_name_; }
+
+ private:
+  // An answer at `address` counts for `peer`.
+  void start_exchange_at(const std::string& address, const std::string& peer) {
+    if (!tried_addresses_.insert(address).second) return;
+    ++pending_count_;
     asio::co_spawn(
-        context,
-        exchange_directory_with(directory_, connector, to_string(peers_.node.peer_advertise), address, goal_),
-        [&, address](const std::exception_ptr& exception, bool has_succeeded) {
-          --pending_count;
-          if (!exception && has_succeeded) answered_addresses_.insert(address);
+        context_,
+        exchange_directory_with(quorum_.directory_, connector_, to_string(quorum_.peers_.node.peer_advertise),
+                                address, quorum_.goal_),
+        [this, peer](const std::exception_ptr& exception, bool has_succeeded) {
+          --pending_count_;
+          if (!exception && has_succeeded) quorum_.answered_addresses_.insert(peer);
         });
-  };
-  const auto run_until = [&](TimePoint deadline, const auto& is_done) {
-    for (context.restart();
-         pending_count > 0 && !is_done() && !stop.stop_requested() && Clock::now() < deadline;)
-      context.run_one_for(kPollInterval);
-  };
+  }
+
+  DirectoryQuorum& quorum_;
+  const PeerConnector& connector_;
+  const std::stop_token stop_;
+  AddressResolver resolver_;
+  std::set<std::string> tried_addresses_;
+  size_t pending_count_ = 0;
+  bool has_shared_seed_name_ = false;
+  asio::io_context context_{1};  // Its unfinished exchanges end first.
+};
+
+bool DirectoryQuorum::run_round(const PeerConnector& connector, const std::stop_token& stop) {
+  Round round(*this, connector, stop);
   const TimePoint start_time = Clock::now();
+  const std::set<std::string> seeds = list_seeds();
   std::vector<std::string> members = peers_.members.value_or(std::vector<std::string>());
   std::ranges::shuffle(members, std::mt19937_64(generate_secret()));
 
   const bool needs_no_peer = goal_ == ExchangeGoal::kMerge && has_majority();
-  for (const std::string& address : list_seeds()) start_exchange(address);
-  for (const std::string& address : peers_.informed_peers) start_exchange(address);
+  for (const std::string& address : seeds) round.start_seed_exchanges(address);
+  for (const std::string& address : peers_.informed_peers) round.start_exchange(address);
   for (size_t index = 0; needs_no_peer && index < std::min(kSampledMemberCount, members.size()); ++index)
-    start_exchange(members[index]);
-  run_until(start_time + kConnectTimeout, [&] { return has_majority() && directory_->has_exchanged(); });
+    round.start_exchange(members[index]);
+  round.run_until(start_time + kConnectTimeout,
+                  [&] { return has_majority() && directory_->has_exchanged(); });
 
   const TimePoint deadline = start_time + kExchangeTimeout;
   for (const std::string& address : members) {
-    run_until(deadline, [&] { return pending_count < kMaxMemberExchangeCount; });
-    if (pending_count >= kMaxMemberExchangeCount || has_majority()) break;
-    start_exchange(address);
+    round.run_until(deadline, [&] { return !round.is_full(); });
+    if (round.is_full() || has_majority()) break;
+    round.start_exchange(address);
   }
-  run_until(deadline, [&] { return has_majority(); });
+  round.run_until(deadline, [&] { return has_majority(); });
+  round.run_until(Clock::now() + kLaterAnswerTimeout, [] { return false; });
   // A seed's own disk may be the one that is lost, so it uses every seed that answers.
-  const std::set<std::string> seeds = list_seeds();
-  if (std::ranges::any_of(seeds, [&](const std::string& address) { return is_own_address(address); })) {
-    run_until(start_time + kConnectTimeout, [&] {
-      return std::ranges::all_of(seeds, [&](const std::string& address) { return has_answered(address); });
-    });
-  }
-  run_until(Clock::now() + kLaterAnswerTimeout, [] { return false; });
+  const bool is_seed = std::ranges::any_of(seeds, std::bind_front(&DirectoryQuorum::is_own_address, this));
+  round.run_until(start_time + kConnectTimeout, [&] {
+    return !round.has_shared_seed_name() &&
+           (!is_seed || std::ranges::all_of(seeds, std::bind_front(&DirectoryQuorum::has_answered, this)));
+  });
   return has_majority();
 }
 

@@ -33,6 +33,9 @@ asio::awaitable<void> offer_secrets(std::shared_ptr<ShardDirectory> directory,
                                     std::shared_ptr<SecretRecovery> recovery, const PeerConnector& connector,
                                     SecretRecovery::Offer offer);
 
+// For an AddressResolver.
+asio::ip::udp get_peer_protocol(const NodeConfig& node);
+
 // The servers with which a DirectoryQuorum exchanges.
 struct QuorumPeers {
   NodeConfig node;  // This server, with its seeds.
@@ -56,6 +59,8 @@ class DirectoryQuorum {
   std::string describe_missing_peers() const;
 
  private:
+  class Round;
+
   bool is_own_address(const std::string& address) const;
   bool has_answered(const std::string& address) const;
   std::set<std::string> list_seeds() const;

@@ -132,16 +132,10 @@ void catch_up_records(PlacementRecords& records, ShardDirectory& directory, cons
   records.adopt_config(named_file);
   for (auto& [id, placement] : records.placements) follow_new_host(placement, file.node);
   merge_records(records, directory);
-  for (ShardLocation& location : directory.list_entries().locations) {
-    const bool has_earlier_name = earlier_names.contains(location.node);
-    if (location.pending_move && (has_earlier_name || location.node == file.node.name)) {
-      // The previous process may have committed it.
+  for (const ShardLocation& location : directory.list_entries().locations) {
+    // The previous process may have committed it.
+    if (location.pending_move && (earlier_names.contains(location.node) || location.node == file.node.name))
       directory.merge_location(location.commit_pending_move());
-    } else if (has_earlier_name && find_shard(named_file, location.id) != nullptr) {
-      location.node = file.node.name;
-      location.raise_revision("");
-      directory.merge_location(location);
-    }
   }
   const PortAssignments unknown_ports = list_unknown_ports(records, directory, file.node);
   std::set<std::string> arriving_tenants;
@@ -151,7 +145,12 @@ void catch_up_records(PlacementRecords& records, ShardDirectory& directory, cons
            is_reassigned(unknown_ports, get_arrival_port(entry.second), location.id);
   });
   for (const auto& [tenant, arrival] : records.arrivals) arriving_tenants.insert(tenant);
+  locate_new_tables(records, directory, named_file);
   follow_directory(records, directory, records.override_config(file).value_or(named_file), arriving_tenants);
+  // Only at a start: a tenant that runs has items, and shows that its server was forgotten by mistake.
+  for (auto& [id, placement] : records.placements) {
+    if (placement.location.is_removed) placement.settings.reset();
+  }
 }
 
 bool follow_directory(PlacementRecords& records, const ShardDirectory& directory, const Config& config,
@@ -179,9 +178,23 @@ bool follow_directory(PlacementRecords& records, const ShardDirectory& directory
 }
 
 void locate_new_tables(PlacementRecords& records, const ShardDirectory& directory, const Config& file) {
+  const PortAssignments ports = directory.find_ports(file.node);
   for (const TenantConfig& table : file.tenants) {
     const ShardId id{table.name, file.get_shard(table)};
-    if (records.find_placement(id) == nullptr) records.adopt_location(directory.find_location(id), file);
+    if (records.find_placement(id) != nullptr || records.arrivals.contains(id.tenant)) continue;
+    ShardLocation location = directory.find_location(id);
+    const bool replaces_home = std::ranges::any_of(ports, [&](const auto& entry) {
+      return entry.second.id == id && entry.second.node == location.node && !entry.second.is_released;
+    });
+    // A shard that has never moved may get another server if its own has died, also within its first move.
+    if (location.node != file.node.name &&
+        (location.move_count == 0 ? location.pending_move.has_value()
+                                  : replaces_home && !location.pending_move)) {
+      location.node = file.node.name;
+      location.pending_move.reset();
+      location.raise_revision("");
+    }
+    records.adopt_location(location, file);
   }
 }
 
@@ -194,7 +207,7 @@ bool publish_records(PlacementRecords& records, ShardDirectory& directory, const
     if (location.node != file.node.name || moving_tenants.contains(id.tenant)) continue;
     const ShardLocation previous = location;
     location.peer_address = peer_address;
-    location.is_removed &= !placement.is_configured;
+    location.is_removed &= !placement.is_configured && !placement.settings;
     location.pending_move.reset();  // It has ended without a commit.
     if (location != previous || (!placement.secret.empty() && !location.is_signed_with(placement.secret)))
       location.raise_revision(placement.secret);
@@ -220,8 +233,14 @@ std::vector<uint16_t> release_lost_ports(const PlacementRecords& records, ShardD
 }
 
 size_t mark_shards_removed(ShardDirectory& directory, const std::string& node) {
+  DirectoryEntries entries = directory.list_entries();
   DirectoryEntries changes;
-  for (ShardLocation& location : directory.list_entries().locations) {
+  for (PortAssignment& assignment : entries.ports) {
+    if (assignment.node != node || !std::exchange(assignment.is_default_shard, false)) continue;
+    ++assignment.revision;
+    changes.ports.push_back(assignment);
+  }
+  for (ShardLocation& location : entries.locations) {
     if (location.node != node || location.move_count == 0 || location.is_removed) continue;
     location.is_removed = true;
     location.raise_revision("");

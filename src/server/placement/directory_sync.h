@@ -22,7 +22,7 @@ bool follow_directory(PlacementRecords& records, const ShardDirectory& directory
                       const std::set<std::string>& moving_tenants);
 
 // Records where the shards of `file` are that `records` lack, so that a new table starts no shard that is
-// elsewhere. `file` has the default shards.
+// elsewhere. A table takes over a shard from a server that this one replaces. `file` has the default shards.
 void locate_new_tables(PlacementRecords& records, const ShardDirectory& directory, const Config& file);
 
 // Enters this server's shards and ports in the directory, and releases the ports that it has given up.
@@ -35,7 +35,8 @@ bool publish_records(PlacementRecords& records, ShardDirectory& directory, const
 std::vector<uint16_t> release_lost_ports(const PlacementRecords& records, ShardDirectory& directory,
                                          const NodeConfig& node, const std::string& tenant);
 
-// Marks the shards whose home is the server `node` as removed. Returns their count.
+// Marks the shards whose home is the server `node` as removed, and returns their count. A later
+// server at its address no longer takes over its default shards.
 size_t mark_shards_removed(ShardDirectory& directory, const std::string& node);
 
 }  // namespace memtide

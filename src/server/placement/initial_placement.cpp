@@ -41,8 +41,7 @@ Result<InitialPlacement> load_initial_placement(const Config& file, const std::f
   DirectoryQuorum quorum(initial.directory, {node, initial.saved_members, list_known_homes(initial.records)},
                          ExchangeGoal::kMerge);
   const ClusterKeys keys(node.cluster_keys);
-  AddressResolver resolver(node.peer_listen.host.find(':') == std::string::npos ? asio::ip::udp::v4()
-                                                                                : asio::ip::udp::v6());
+  AddressResolver resolver(get_peer_protocol(node));
   const PeerConnector connector({.incarnation = generate_secret(), .page_bytes = node.page_bytes}, keys,
                                 resolver);
   initial.has_caught_up = quorum.run_round(connector);

@@ -230,9 +230,10 @@ Result<std::vector<std::string>> PlacementManager::stop_forwarding(const std::st
 
 size_t PlacementManager::forget_server(const std::string& node) {
   const std::scoped_lock lock(mutex_);
+  const uint64_t digest = directory_->get_digest();
   const size_t shard_count = node == file_.node.name ? 0 : mark_shards_removed(*directory_, node);
   sync_records();
-  if (shard_count > 0) exchanges_.announce_directory(file_.node, records_);
+  if (directory_->get_digest() != digest) exchanges_.announce_directory(file_.node, records_);
   return shard_count;
 }
 
@@ -259,12 +260,18 @@ Result<Config> PlacementManager::derive_config(const Config& loaded_file) const 
   });
 }
 
-// The directory lacks a shard that has never moved, but its name is then that of its server.
 Result<> PlacementManager::check_new_tables(const Config& file, const PlacementRecords& records) const {
+  PortAssignments lost_ports = directory_->find_reserved_ports(file.node);
+  std::erase_if(lost_ports, [&](const auto& entry) { return records.port_revisions.contains(entry.first); });
   for (const TenantConfig& table : file.tenants) {
     const ShardId id{table.name, file.get_shard(table)};
+    const TenantConfig* current = file_.find_tenant(table.name);
+    if (current == nullptr || current->listen.port != table.listen.port) {
+      if (Result<> is_free = check_reserved_port(table, file, lost_ports); !is_free) return is_free;
+    }
+    // The directory lacks a shard that has never moved, but its name is then that of its server.
     if (id.shard == file.node.name || find_shard(file_, id) != nullptr ||
-        records.find_placement(id) != nullptr || list_moving_tenants().contains(id.tenant))
+        directory_->find_location(id).move_count > 0 || list_moving_tenants().contains(id.tenant))
       continue;
     for (const MemberSnapshot& member : list_other_members(control_)) {
       if (member.is_member() && member.node.name == id.shard &&

@@ -208,8 +208,7 @@ bool PlacementRecords::adopt_location(const ShardLocation& location, const Confi
   // A shard that has never moved belongs to whichever server has its table.
   if (!location.supersedes(placement.location) || (location.move_count == 0 && !is_here)) return false;
   // The settings of an earlier stay can have passwords and a port that are no longer the shard's.
-  if (!is_here || location.is_removed || location.move_count != placement.location.move_count)
-    placement.settings.reset();
+  if (!is_here || location.move_count != placement.location.move_count) placement.settings.reset();
   placement.location = location;
   if (is_here) {
     placement.old_address.reset();

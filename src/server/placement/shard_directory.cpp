@@ -106,15 +106,17 @@ Result<> ShardDirectory::check_free_space() const {
                     format_size(kMaxBytesBeforeMove), locations_.size());
 }
 
-void ShardDirectory::record_exchange(const std::string& peer_address, const std::string& local_host) {
+void ShardDirectory::record_exchange(const std::string& peer_address, const std::string& local_host,
+                                     bool is_other_server) {
   const std::scoped_lock lock(mutex_);
+  has_exchanged_ |= is_other_server;
   if (exchanged_addresses_.size() < kMaxExchangedAddressCount) exchanged_addresses_.insert(peer_address);
   if (local_host_.empty() && !is_loopback(local_host)) local_host_ = local_host;
 }
 
 bool ShardDirectory::has_exchanged() const {
   const std::scoped_lock lock(mutex_);
-  return !exchanged_addresses_.empty();
+  return has_exchanged_;
 }
 
 bool ShardDirectory::has_exchanged_with(const std::string& peer_address) const {

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/random.h"
 #include "config/config.h"
 #include "server/placement/directory_entries.h"
 #include "server/placement/peer_exchange.h"
@@ -34,7 +35,11 @@ class ShardDirectory {
 
   // Notes that this directory has the entries of the server at `peer_address`, from a connection with
   // `local_host` at this end.
-  void record_exchange(const std::string& peer_address, const std::string& local_host);
+  // `is_other_server` is false if that address is one of this server's.
+  void record_exchange(const std::string& peer_address, const std::string& local_host, bool is_other_server);
+  // Random, so that a server recognizes an exchange with itself.
+  uint64_t get_id() const { return id_; }
+  // With another server.
   bool has_exchanged() const;
   bool has_exchanged_with(const std::string& peer_address) const;
   // What a replacement of the server `node` has in common with it: its advertised peer address, but with an
@@ -53,12 +58,14 @@ class ShardDirectory {
   DirectoryEntries copy_entries() const;
   void start_save();
 
+  const uint64_t id_ = generate_secret();
   mutable std::mutex mutex_;
   std::map<ShardId, ShardLocation> locations_;
   std::map<std::pair<std::string, uint16_t>, PortAssignment> ports_;
   uint64_t digest_ = 0;
   uint64_t byte_count_ = 0;  // Of the encoded entries.
   std::set<std::string> exchanged_addresses_;
+  bool has_exchanged_ = false;
   std::string local_host_;
   std::string node_;
   std::shared_ptr<ReplacedFile> file_;

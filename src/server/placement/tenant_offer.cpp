@@ -30,14 +30,8 @@ Result<uint16_t> try_listen(const HostPort& address) {
 // The directory still has the ports that this server's records have lost.
 Result<> check_addresses(const TenantConfig& tenant, const Config& config, const PlacementRecords& records,
                          const PortAssignments& ports) {
-  return records.check_addresses(config, tenant).and_then([&]() -> Result<> {
-    const auto entry = ports.find(tenant.listen.port);
-    if (entry == ports.end() || entry->second.id == ShardId{tenant.name, config.get_shard(tenant)}) return {};
-    return make_error(
-        "tenant {:?} cannot listen on {}: clients of shard {:?} of tenant {:?} may use that port until "
-        "`memtide stop-forwarding` at {:?}",
-        tenant.name, to_string(tenant.listen), entry->second.id.shard, entry->second.id.tenant,
-        entry->second.node);
+  return records.check_addresses(config, tenant).and_then([&] {
+    return check_reserved_port(tenant, config, ports);
   });
 }
 
@@ -130,6 +124,16 @@ std::string TenantOffer::compute_authorization(const std::string& operator_key) 
   const Mac mac =
       compute_mac(operator_key, {"memtide tenant offer", location.compute_signature(secret), settings.table});
   return {mac.begin(), mac.end()};
+}
+
+Result<> check_reserved_port(const TenantConfig& tenant, const Config& config, const PortAssignments& ports) {
+  const auto entry = ports.find(tenant.listen.port);
+  if (entry == ports.end() || entry->second.id == ShardId{tenant.name, config.get_shard(tenant)}) return {};
+  return make_error(
+      "tenant {:?} cannot listen on {}: clients of shard {:?} of tenant {:?} may use that port until "
+      "`memtide stop-forwarding` at {:?}",
+      tenant.name, to_string(tenant.listen), entry->second.id.shard, entry->second.id.tenant,
+      entry->second.node);
 }
 
 const std::string& get_tenant_host(const NodeConfig& node) {

@@ -32,6 +32,9 @@ Result<TenantConfig> place_tenant(const Move& move, const TenantOffer& offer, co
                                   const Config& config, const PlacementRecords& records,
                                   const PortAssignments& ports = {});
 
+// Fails if `ports` has the port of `tenant` for another shard.
+Result<> check_reserved_port(const TenantConfig& tenant, const Config& config, const PortAssignments& ports);
+
 // The host on which a tenant from another machine listens, unless it listens on all.
 const std::string& get_tenant_host(const NodeConfig& node);
 
