@@ -39,8 +39,9 @@ class SlowClient {
     }
   }
 
-  Status finish_upload(Opcode opcode) {
-    const OperationOptions options{.streamed_value = upload_->get_value()};
+  Status finish_upload(Opcode opcode, std::optional<uint64_t> expected_cas = std::nullopt) {
+    OperationOptions options{.streamed_value = upload_->get_value()};
+    options.expected_cas = expected_cas;
     return TestClient(harness_)
         .execute_operation({.opcode = opcode, .key = key_, .options = &options})
         .status;
@@ -170,6 +171,19 @@ TEST(LargeValueTest, AReplaceThatEvictsItsItemIsRefusedOnlyAfterADeleteAFlushOrT
     EXPECT_EQ(writer.finish_upload(Opcode::kReplace),
               event == Event::kGet ? Status::kOk : Status::kNotStored);
   }
+}
+
+TEST(LargeValueTest, ACasWhoseItemAndUploadAreEvictedReportsAnAbsentItem) {
+  CacheHarness harness(kOptions);
+  TestClient client(harness);
+  const uint32_t value_bytes = harness.get_cache().get_max_value_bytes();
+  const std::string value = make_value(0, value_bytes);
+  const Reply stored = client.execute_operation({.opcode = Opcode::kSet, .key = make_key(0), .value = value});
+  SlowClient writer(harness, 0, Opcode::kReplace);
+  writer.upload_bytes(value, value_bytes);
+  store_range(client, 1, 20'000, 500);
+  EXPECT_EQ(writer.finish_upload(Opcode::kSet, stored.cas), Status::kNotFound);
+  EXPECT_EQ(harness.get_counter(Counter::kOutOfMemoryStores), 1);
 }
 
 TEST(LargeValueTest, AValueCanBeLargerThanTheLocalPages) {

@@ -246,7 +246,10 @@ WriteStatus ItemWriter::finish_lost_partial_value(Write& write) {
     return WriteStatus::kDone;
   }
   decision.counter = Counter::kStoreFailures;
-  decision.result = {.status = keeps_item ? Status::kCasMismatch : Status::kNotStored};
+  // A `cas` has no such reply as NOT_STORED. Its item is absent if the upload has evicted it.
+  const bool is_cas = compares_cas_token(operation) && !is_concatenation(operation);
+  const Status absent_status = is_cas ? Status::kNotFound : Status::kNotStored;
+  decision.result = {.status = keeps_item ? Status::kCasMismatch : absent_status};
   return WriteStatus::kDone;
 }
 
