@@ -54,6 +54,8 @@ class PacedCopy {
             to_seconds(queue_time) / to_seconds(duration)};
   }
 
+  bool raise_min_rate() { return pacer_.raise_min_rate(); }
+
  private:
   CopyPacer pacer_;
   TimePoint now_;
@@ -88,6 +90,18 @@ TEST(CopyPacerTest, AQueueOfOtherTrafficDoesNotStarveTheCopy) {
   PacedCopy copy;
   copy.run_for(2s, {.bytes_per_second = 125e6});
   EXPECT_GT(copy.run_for(10s, {.bytes_per_second = 125e6, .other_delay = 5ms}).link_share, 0.2);
+}
+
+TEST(CopyPacerTest, TheMinimumRateRisesToHalfOfTheLinkAndThenToAllOfIt) {
+  PacedCopy copy;
+  copy.run_for(2s, {.bytes_per_second = 125e6});
+  const Link link{.bytes_per_second = 125e6, .other_delay = 5ms};
+  ASSERT_LT(copy.run_for(5s, link).link_share, 0.3);
+  ASSERT_TRUE(copy.raise_min_rate());
+  EXPECT_NEAR(copy.run_for(1s, link).link_share, 0.5, 0.05);
+  ASSERT_TRUE(copy.raise_min_rate());
+  EXPECT_GT(copy.run_for(1s, link).link_share, 0.99);
+  EXPECT_FALSE(copy.raise_min_rate());
 }
 
 // As uploads cause them, from the copy's start on.

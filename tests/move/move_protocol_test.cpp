@@ -36,6 +36,20 @@ TEST_F(MoveProtocolTest, ATenantMovesThereAndBackWithItsItems) {
   EXPECT_EQ(simulation.get_counts().warm_arrival_count, 5);
 }
 
+TEST_F(MoveProtocolTest, SlowRoundsAbortAMoveOnlyAtTheChannelsHighestRate) {
+  MoveSimulation simulation(1, {});
+  simulation.set_required_raise_count(MoveSimulation::kMaxRaiseCount);
+  const Result<MoveSummary> moved = simulation.move_tenant(0, 1);
+  ASSERT_TRUE(moved) << moved.error();
+  simulation.heal_fleet();
+  simulation.set_required_raise_count(MoveSimulation::kMaxRaiseCount + 1);
+  const Result<MoveSummary> aborted = simulation.move_tenant(1, 0);
+  ASSERT_FALSE(aborted);
+  EXPECT_TRUE(aborted.error().find("faster than it can be copied") != std::string::npos) << aborted.error();
+  simulation.heal_fleet();
+  EXPECT_EQ(simulation.get_violation(), "");
+}
+
 class FaultAtEveryStepTest : public MoveProtocolTest,
                              public testing::WithParamInterface<std::tuple<MoveFault, size_t>> {};
 

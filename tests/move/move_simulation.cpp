@@ -166,6 +166,8 @@ class MoveSimulation::Channel final : public MoveChannel {
 
   Result<> send_frame(MoveFrame frame, TimePoint /*deadline*/) override {
     if (!process_.run_step() || output_->is_closed) return make_error("closed");
+    if (frame.type == MoveFrameType::kReserve && raise_count_ < process_.simulation.required_raise_count_)
+      process_.sleep_for(2 * kTimeouts.pause);
     output_->frames.emplace_back(frame.type, frame.payload);
     MoveVerdict verdict;
     if (was_queried_ && decode_state(frame.payload, verdict) &&
@@ -190,12 +192,19 @@ class MoveSimulation::Channel final : public MoveChannel {
     return MoveFrame{frame_.first, frame_.second};
   }
 
+  bool raise_min_rate() override {
+    if (raise_count_ == kMaxRaiseCount) return false;
+    ++raise_count_;
+    return true;
+  }
+
  private:
   Process& process_;
   const std::shared_ptr<Pipe> input_;
   const std::shared_ptr<Pipe> output_;
   std::pair<MoveFrameType, std::string> frame_;
   bool was_queried_ = false;
+  int raise_count_ = 0;
 };
 
 // Each key has a page from its first write on, so the tenant can grow during a move.

@@ -24,6 +24,7 @@ inline constexpr std::array kMoveFaults{MoveFault::kKill, MoveFault::kPause, Mov
 class MoveSimulation {
  public:
   static constexpr size_t kServerCount = 3;
+  static constexpr int kMaxRaiseCount = 2;  // Of a channel's minimum rate.
 
   struct PlannedFault {
     MoveFault kind = MoveFault::kKill;
@@ -46,6 +47,8 @@ class MoveSimulation {
   // Waits for the source's result. Fails at once unless the source serves the tenant, and is in no move.
   Result<MoveSummary> move_tenant(size_t source, size_t destination);
   void sleep_for(Duration duration);
+  // Each round exceeds the pause timeout until the channel's minimum rate has been raised `count` times.
+  void set_required_raise_count(int count) { required_raise_count_ = count; }
   // Cancels the further faults, and waits until every server is up and idle. One must then serve, and no
   // other may hold pages or an undecided record. Without a kill, it must have every item.
   void heal_fleet();
@@ -100,6 +103,7 @@ class MoveSimulation {
   uint64_t last_version_ = 0;
   std::optional<std::string> lease_ticket_;  // Committed, and not claimed.
   uint32_t step_count_ = 0;
+  int required_raise_count_ = 0;
   TimePoint heal_time_;
   Counts counts_;
   std::string violation_;

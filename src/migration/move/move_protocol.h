@@ -65,6 +65,8 @@ class MoveChannel {
   virtual Result<> send_frame(MoveFrame frame, TimePoint deadline) = 0;
   // The payload is valid until the next call of this method.
   virtual Result<MoveFrame> receive_frame(TimePoint deadline) = 0;
+  // Makes send_frame yield less to other traffic. Returns false if it no longer yields.
+  virtual bool raise_min_rate() = 0;
 };
 
 // One of a machine's readings, or the difference between those of two.

@@ -75,7 +75,9 @@ class Transfer {
       if (Result<> sent = send_round(); !sent) return sent;
       const Duration time = environment_.get_time() - start_time;
       if (time <= kShortRoundTime) return {};
-      if (time > min_time - (min_time / 4) && ++slow_count == kMaxSlowRoundCount) {
+      // A round counts as slow only if the channel cannot send faster.
+      if (time > min_time - (min_time / 4) && !channel_.raise_min_rate() &&
+          ++slow_count == kMaxSlowRoundCount) {
         if (std::min(time, min_time) <= timeouts_.pause) return {};
         return make_error("it changes faster than it can be copied, and would pause for {:.1f} s",
                           to_seconds(time));

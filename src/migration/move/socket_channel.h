@@ -37,6 +37,7 @@ class SocketChannel final : public MoveChannel {
   Incarnation get_peer_incarnation() const override { return peer_incarnation_; }
   Result<> send_frame(MoveFrame frame, TimePoint deadline) override;
   Result<MoveFrame> receive_frame(TimePoint deadline) override;
+  bool raise_min_rate() override { return pacer_.raise_min_rate(); }
 
  private:
   struct Direction {
