@@ -12,3 +12,13 @@ Gets miss meanwhile, which is always legal. One record suffices, since two such 
 **Cost.** Each mutation compares one hash.
 
 **Tests.** `LargeValueTest.AValueOfHalfTheTenantIsReplaced*` and `AReplaceThatEvictsItsItem*`.
+
+## A regression: n340, `cas` was answered NOT_STORED
+
+Found by an independent tester (a model). Other writes evicted both the item and the upload of a 5 MiB `cas` in a tenant of 16 MiB. 0.4.0 answered NOT_FOUND.
+
+**Cause.** With an `UpdateTarget`, a `cas` reaches the write although its lookup is absent. The reply for a lost upload assumed that every `cas` there has an item.
+
+**Fix.** It is answered NOT_FOUND, as any `cas` of an absent key. That has no cost.
+
+**Test.** `LargeValueTest.ACasWhoseItemAndUploadAreEvictedReportsAnAbsentItem`.

@@ -42,3 +42,19 @@ Traffic that does not yield and takes over three quarters of the link still meet
 ## Tests
 
 `CopyPacerTest` and `SocketChannelTest.TheKernelPacesATcpConnection`. No process test asserts the absence of evictions, since starved CPUs cause those too.
+
+## A regression: N341, the paced copy fell behind the tenant's writes
+
+Found by an independent tester (a model). With writes of 20 MB/s and a link of 400 Mbit/s, `move` failed after 16 to 30 s with "it changes faster than it can be copied". 0.4.0 took 3 s.
+
+**Cause.** With a token bucket of at most 64 kB, a trace shows a delay of at least 0.2 ms at every rate from 12 to 47 MB/s, probably the transmission time of the copy's own bursts.
+That is almost the target, so noise keeps reducing the rate to the floor of 12 MB/s. Rounds then no longer shrink. Other traffic's queue has the same effect.
+
+**Fix.** A round that has gained less than a quarter raises the floor to half of the peak, and the next such round beyond the link's rate. Only later ones count toward the abort.
+The step at a half lets a tenant that writes less than that move without a queue. A higher delay target was not tried: it has to stay below that of page transfers, and does not help against others' queues.
+
+**Cost.** The tester's move takes 17 to 18 s, with a pause of 50 ms, or 23 s with a bucket of 16 kB. That is still six times as long as in 0.4.0.
+After the second step the copy keeps a queue again, so borrowers can evict during the remaining rounds. A tenant that does outrun the link is refused two rounds later.
+The neighbor, the destination's borrower and a moved tenant that writes 20% of the link still keep all items (one run each).
+
+**Tests.** `MoveProtocolTest.SlowRoundsAbortAMoveOnlyAtTheChannelsHighestRate` and `CopyPacerTest.TheMinimumRateRises*`.
