@@ -28,6 +28,12 @@ With CPU times multiplied by 3 and by 8, seven rows of the matrix fail at most 3
 
 A lost item ranks above a wait, so neither was kept. `WaitSearchTest.GetsDoNotTimeOutBehindFillsThatWaitForTheCleaner` is expected to fail.
 
-## Not traced
+## Stalls (open, not traced)
 
-The stalls of about 0.5 s in seeds 380 and 921, and the compaction that loops without a read buffer. Seed 601 now has such a stall too, since its loaders wait instead of evicting.
+The subject has no reply for 572 ms in seed 380 (sessions, with a paused lender) and 563 ms in 921 (sessions, at ten times the CPU times). Seed 601, a bulk load, now has 462 ms, since its loaders wait instead of evicting.
+Seed 985 has no finding. `WaitSearchTest.NoTenantStallsForHalfASecond` is expected to fail.
+
+## The compaction loop (already fixed)
+
+Since 9aea10d2, a remote compaction starts its reads before it creates its outputs, so a refusal frees nothing. That had no test. With the old order,
+`ARemoteCompactionWithoutAReadBufferLetsMaintenanceSleep` is refused 10,000 times in a row.

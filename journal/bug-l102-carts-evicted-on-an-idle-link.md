@@ -40,7 +40,8 @@ the better signal. They need a timestamp in the peer protocol, and were not buil
 
 The script with pausing hosts evicted nothing in 6 runs of 6 with its CPUs to one fleet or to light neighbors. With three or four such loads on four CPUs, at a load average of 60,
 4 of 12 runs evicted 43 to 340 carts. Three were traced. In two, at the same instant, uploads fell to 25 and 42 segments a second for about 1 s, against an estimated 50 of writes.
-In the third, the tenant left a slow lender, and lost the clean copies there, so its local reserve was gone within 200 ms. That case is not fixed.
+In the third, the tenant left a slow lender, and lost the clean copies there, so its local reserve was gone within 200 ms. That case is not fixed,
+and `LeavingALenderKeepsTheLocalReserve` is expected to fail: 139 fills precede its first eviction, against 972 without the release.
 
 ## Cost
 

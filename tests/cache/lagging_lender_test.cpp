@@ -229,6 +229,67 @@ TEST(LaggingLenderTest, ManyLoadersWaitInTurnForMaxBandwidthAndLoseNothing) {
   EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
 }
 
+// Known issue: a loader's write waits for one value of each other loader.
+TEST(LaggingLenderTest, NoWriteOfManyLoadersWaitsOverASecond) {
+  CacheHarness harness({.local_pages = 64});
+  harness.lease_pages(1, 512);
+  set_lagging(harness);
+  const Duration longest_wait = run_writers(harness, 16, 40'000, milliseconds(4000));
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+  EXPECT_LE(longest_wait, milliseconds(2200)) << "the values of all writers take 1.6 s to transfer";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait, milliseconds(1000)), "longest_wait");
+}
+
+TEST(LaggingLenderTest, TheFirstLargeValuesOfNewConnectionsEvictNothing) {
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  set_lagging(harness);
+  for (uint32_t index = 0; index < 64; ++index) {
+    AccessState connection;
+    store_over_slow_link(harness, connection, index, 40'000, 410'000);
+  }
+  EXPECT_EQ(harness.get_counter(Counter::kEvictedItems), 0);
+}
+
+// Known issue: a release discards the clean copies in its pages before it has replaced them.
+TEST(LaggingLenderTest, LeavingALenderKeepsTheLocalReserve) {
+  const auto count_fills_before_eviction = [](bool is_leaving) {
+    AccessState connection;
+    CacheHarness harness({.local_pages = 256});
+    harness.lease_pages(1, 512);
+    TestClient client(harness);
+    store_range(client, 0, 6000, 900);
+    harness.finish_maintenance();
+    harness.lease_pages(2, 512);
+    set_lagging(harness);
+    if (is_leaving) harness.get_cache().release_remote_pages(1, 512);
+    uint32_t fill_count = 0;
+    for (; fill_count < 6000 && harness.get_counter(Counter::kEvictedItems) == 0; ++fill_count) {
+      EXPECT_EQ(count_hits(client, 6000 + fill_count, 1, 900), 0);
+      store_over_slow_link(harness, connection, 6000 + fill_count, 900, 164'000);
+    }
+    return fill_count;
+  };
+  const uint32_t expected_count = count_fills_before_eviction(false);
+  const uint32_t fill_count = count_fills_before_eviction(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(fill_count, expected_count * 3 / 4), "fill_count");
+}
+
+// The outputs of one job take all four transfer buffers.
+TEST(LaggingLenderTest, ARemoteCompactionWithoutAReadBufferLetsMaintenanceSleep) {
+  constexpr int kMaxStepCount = 10'000;
+  AccessState connection;
+  CacheHarness harness({.local_pages = 64, .remote_pages = 256});
+  TestClient client(harness);
+  store_range(client, 0, 4000, 900);
+  harness.get_network().set_buffer_limit(16 * kKiB);
+  for (uint32_t index = 0; index < 4000; ++index) {
+    if (index % 4 == 0) continue;  // Leaves live items in each remote segment.
+    store_over_slow_link(harness, connection, index, 900, 4'100'000);
+    int step_count = 0;
+    while (harness.run_maintenance_step()) ASSERT_LT(++step_count, kMaxStepCount);
+  }
+}
+
 TEST(LaggingLenderTest, AWaitForMaxBandwidthEvictsNothingWhilePagesAreReleased) {
   AccessState connection;
   CacheHarness harness({.local_pages = 64});

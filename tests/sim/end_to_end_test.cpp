@@ -352,6 +352,18 @@ TEST(WaitSearchTest, GetsDoNotTimeOutBehindFillsThatWaitForTheCleaner) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finding_count, 0), "finding_count");
 }
 
+// Known issue: 380 and 921 are session stores, and 601 is a bulk load. Each has no reply for about 0.5 s.
+TEST(WaitSearchTest, NoTenantStallsForHalfASecond) {
+  if (!std::string_view(MEMTIDE_SANITIZERS).empty())
+    GTEST_SKIP() << "the scenarios are slow with a sanitizer";
+  set_log_level("error");
+  for (const uint64_t seed : {380, 601, 921}) {
+    const auto stall_count =
+        std::ranges::count(check_wait_scenario(generate_wait_scenario(seed)), "stall", &Finding::rule);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stall_count, 0), "stall_count");
+  }
+}
+
 // The subject is a loader whose last free slots are at a lender that its other lenders' queue has stopped.
 TEST(WaitSearchTest, ALoaderOnASharedSlowLinkLosesNothing) {
   set_log_level("error");

@@ -19,9 +19,10 @@ struct WriteRun {
   static constexpr Duration kRetrievalWindow = std::chrono::seconds(1);
   static constexpr uint64_t kSegmentsAfterRetrieval = 16;
 
-  bool is_load(uint32_t segment_bytes, TimePoint now) const {
-    return byte_count >=
-           segment_bytes * (now < retrieval_time + kRetrievalWindow ? kSegmentsAfterRetrieval : 1);
+  // `pending_bytes` is the size of the value that is being stored.
+  bool is_load(uint32_t segment_bytes, uint32_t pending_bytes, TimePoint now) const {
+    if (now < retrieval_time + kRetrievalWindow) return byte_count >= segment_bytes * kSegmentsAfterRetrieval;
+    return byte_count + pending_bytes >= segment_bytes;
   }
 
   uint64_t byte_count = 0;

@@ -77,7 +77,7 @@ std::optional<size_t> PartialValueWriter::append_value(PartialValue& partial_val
     const uint32_t min_bytes = std::min(max_bytes, store_.get_geometry().min_chunk_bytes);
     const Reservation space = store_.get_log().try_reserve(placement, min_bytes, max_bytes);
     if (!space) {
-      const WriterKind kind = classify_writer(context_, operation);
+      const WriterKind kind = classify_writer(context_, operation, partial_value.get_total_bytes());
       if (wait_queue.try_open_segment(placement, min_bytes, kind, start)) continue;
       context_.write_state.wait_start = start;
       wait_queue.add_writer(kind, start);

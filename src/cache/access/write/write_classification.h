@@ -21,10 +21,14 @@ inline IndexEntry classify_write(const AccessContext& context, const Operation& 
                                    context.time.get_access_epoch());
 }
 
-inline WriterKind classify_writer(const AccessContext& context, const Operation& operation) {
+// `chain_bytes` is the whole size of the chain that `operation` writes.
+inline WriterKind classify_writer(const AccessContext& context, const Operation& operation,
+                                  uint32_t chain_bytes = 0) {
   if (operation.opcode <= Opcode::kAdd && context.store.get_recent_misses().has_key(operation.hash))
     return WriterKind::kFill;
-  return context.write_state.write_run.is_load(context.store.get_geometry().segment_bytes, context.now)
+  const bool is_store = operation.opcode >= Opcode::kSet && operation.opcode <= Opcode::kAdd;
+  return context.write_state.write_run.is_load(context.store.get_geometry().segment_bytes,
+                                               is_store ? chain_bytes : 0, context.now)
              ? WriterKind::kLoader
              : WriterKind::kOther;
 }
