@@ -249,6 +249,28 @@ TEST_F(ForwarderTest, AReclaimedClientContinuesOnlyIfNoByteOfItsLoopIsMissing) {
   }
 }
 
+TEST_F(ForwarderTest, ReclaimedClientsKeepTheArrivalOrderOfTheirInput) {
+  while (connection_count_ < connections_.size())
+    ASSERT_EQ(receive_text(add_connection("set").home, 3), "set");
+  const TimePoint reclaim_time = Clock::now();
+  forwarder_->start_reclaim();
+  return_connection(connections_[0], "", make_end_marker(connections_[0].hop));
+  return_connection(connections_[1], "", make_end_marker(connections_[1].hop));
+  ASSERT_TRUE(wait_until([&] { return forwarder_->get_counters().open_connections == 1; }));
+  send_text(connections_[1].client, "first retry");
+  send_text(connections_[0].client, "second retry");
+  return_connection(connections_[2], "set", make_end_marker(connections_[2].hop));
+  std::vector<SavedConnection> clients = forwarder_->finish_reclaim(std::chrono::minutes(1));
+  std::ranges::sort(clients, {}, &SavedConnection::arrival_time);
+  std::vector<int> indexes;
+  for (const SavedConnection& client : clients) {
+    indexes.push_back(client.address[0]);
+    close(client.descriptor);
+  }
+  ASSERT_EQ(indexes, (std::vector{2, 1, 0}));
+  EXPECT_LT(clients[0].arrival_time, reclaim_time);
+}
+
 TEST_F(ForwarderTest, AClientThatDoesNotReadHoldsNoMemory) {
   Connection& connection = add_connection("get");
   ASSERT_EQ(receive_text(connection.home, 3), "get");

@@ -5,14 +5,15 @@ import selectors
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
 
 from move.interrupted_moves import MovingFleet
 from support.certificates import issue_certificate, make_client_context
-from support.fleet import split_address
-from support.moves import count_forwarded_connections, move_tenant, start_pair
+from support.fleet import make_tenant, split_address
+from support.moves import add_server, count_forwarded_connections, move_tenant, start_pair
 from support.namespace import drop_packets
 from support.processes import scale_timeout, wait_until
 from support.text_connection import TextConnection, format_store
@@ -131,8 +132,52 @@ def test_writes_keep_their_order_after_a_move_back_to_a_restarted_source(fleet):
         assert second.get_value(b"cart") == b"new"
 
 
+@pytest.mark.parametrize("transport", ["tcp", "unix"])
+def test_write_that_a_move_back_holds_precedes_its_retry(socket_path, fleet, transport):
+    # With two workers, one that is descheduled for the timeout would reorder the writes without a move.
+    source = add_server(fleet, "a", make_tenant("carts", "32MiB", unix_socket=socket_path), worker_threads=1)
+    destination = add_server(fleet, "b", worker_threads=1)
+    fleet.start()
+    endpoint = socket_path if transport == "unix" else source.get_endpoint("carts")
+    move_tenant("carts", source, destination)
+    # The return of the idle connections makes the move's pause longer than the timeout.
+    retry, first, *idle_clients = [Writer(endpoint, None, has_login=False, is_pooled=True).connection
+                                   for _ in range(600)]
+    with ThreadPoolExecutor() as executor, selectors.DefaultSelector() as selector:
+        selector.register(first.socket, selectors.EVENT_READ)
+        move = executor.submit(move_tenant, "carts", destination, source)
+        first.send_bytes(format_store(b"cart", b"old"))
+        while selector.select(CLIENT_TIMEOUT_SECONDS) and not move.done():
+            assert first.read_line() == b"STORED"
+            first.send_bytes(format_store(b"cart", b"old"))
+        assert retry.send_request(format_store(b"cart", b"new")) == first.read_line() == b"STORED"
+        move.result()
+    assert retry.get_value(b"cart") == b"new"
+    for client in idle_clients:
+        client.close()
+
+
 class ReorderedWrites(AssertionError):
     pass
+
+
+@pytest.mark.parametrize("is_pooled", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=ReorderedWrites, reason="only a connection's first packet can be dated"))])
+def test_half_closed_retry_follows_an_open_write_of_a_pause(fleet, is_pooled):
+    source, destination = start_pair(fleet)
+    endpoint = source.get_endpoint("carts")
+    move_tenant("carts", source, destination)
+    first = Writer(endpoint, None, has_login=False, is_pooled=True)
+    retry = Writer(endpoint, None, has_login=False, is_pooled=is_pooled)
+    with inject_fault("paused source", source, destination):
+        first.send_request(b"ma counter N0 J0 v\r\n")
+        time.sleep(2 * CLIENT_TIMEOUT_SECONDS)
+        retry.send_request(b"ma counter N0 J0 v\r\n")
+        retry.connection.socket.shutdown(socket.SHUT_WR)
+    counts = [int(writer.connection.read_meta_value()) for writer in (first, retry)]
+    assert sorted(counts) == [0, 1]
+    if counts != [0, 1]:
+        raise ReorderedWrites
 
 
 @pytest.mark.xfail(strict=True, raises=ReorderedWrites, reason="only the first queued Unix connection can be dated")
@@ -197,3 +242,27 @@ def test_old_address_recovers_from_a_pause_with_clients_that_time_out_and_reconn
         for _ in range(4):
             assert not run_gets(endpoint, clients, 0.5)
     wait_until(lambda: run_gets(endpoint, clients, timeout), "a round without a timeout")
+
+
+class SerializedCloses(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SerializedCloses, reason="each close with bytes waits for the previous one")
+def test_clients_that_quit_do_not_cost_a_round_trip_each(tmp_path):
+    client_count, delay_milliseconds = 50, 20
+    with MovingFleet(tmp_path, lease_term_seconds=20) as fleet:
+        fleet.start()
+        source, destination = fleet.servers[:2]
+        assert fleet.try_move(source, destination)
+        reader, *clients = [Writer(source.get_endpoint("carts"), None, has_login=False, is_pooled=True).connection
+                            for _ in range(client_count + 1)]
+        with fleet.proxy.inject_fault(fleet.get_inbound_links(destination), delay_ms=delay_milliseconds):
+            start_time = time.monotonic()
+            with inject_fault("paused source", source, destination):
+                for client in clients:
+                    client.send_bytes(b"quit\r\n")
+                    client.close()
+            assert reader.send_request(b"mn\r\n") == b"MN"
+            if time.monotonic() - start_time > client_count * delay_milliseconds / 1000 / 2:
+                raise SerializedCloses

@@ -1,6 +1,7 @@
 #include "frontend/forwarding/delivery_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "frontend/stream/client_socket.h"
 
@@ -11,6 +12,8 @@ using std::chrono::milliseconds;
 
 // Requests that arrive within this time of each other run in parallel, as at the home.
 constexpr Duration kMinRetryDelay = milliseconds(5);
+// The longest tick of the kernel, which dates packets in ticks.
+constexpr Duration kMaxKernelTick = milliseconds(10);
 constexpr Duration kCheckInterval = milliseconds(1);
 // Beyond two round trips. Without queries, only the length tells an outage from a delayed acknowledgment.
 constexpr Duration kAcknowledgmentTimeout = DeliveryQueue::kMinDelay / 2;
@@ -38,7 +41,7 @@ void DeliveryQueue::remove_relay(uint64_t id) {
 }
 
 // As at the home after a pause, closed connections come first, and then the order is that of the last
-// packets.
+// packets. A closed connection stays behind the open ones that have certainly sent before its first byte.
 void DeliveryQueue::add_selections(std::vector<Selection> selections, TimePoint start_time) {
   std::set<uint64_t> undated_ids;
   TimePoint previous_time = start_time;
@@ -51,9 +54,17 @@ void DeliveryQueue::add_selections(std::vector<Selection> selections, TimePoint 
   std::ranges::stable_sort(selections, {}, [](const Selection& selection) {
     return std::pair(!selection.requests.has_end, *selection.arrival_time);
   });
+  TimePoint closed_time = TimePoint::max();  // The closed connections keep their order among themselves.
+  for (Selection& selection : selections | std::views::reverse) {
+    if (!selection.requests.has_end) continue;
+    selection.arrival_time = closed_time =
+        selection.is_single_packet
+            ? std::clamp(*selection.arrival_time - kMaxKernelTick, first_time, closed_time)
+            : first_time;
+  }
+  std::ranges::stable_sort(selections, {}, &Selection::arrival_time);
   for (Selection& selection : selections) {
-    last_arrival_time_ = std::max(last_arrival_time_ + Duration(1),
-                                  selection.requests.has_end ? first_time : *selection.arrival_time);
+    last_arrival_time_ = std::max(last_arrival_time_ + Duration(1), *selection.arrival_time);
     selection.arrival_time = last_arrival_time_;
     if (streams_.contains(selection.id))
       add_selection(selection, undated_ids.contains(selection.id), start_time);
@@ -122,6 +133,16 @@ std::optional<TimePoint> DeliveryQueue::get_check_time() const {
     return next_query_time_ > now ? std::min(next_query_time_, now + kCheckInterval) : now + kCheckInterval;
   if (watches_.empty()) return std::nullopt;
   return std::max(watches_.front().first, now + kCheckInterval);
+}
+
+std::optional<TimePoint> DeliveryQueue::find_arrival_time(uint64_t id) const {
+  const auto entry = streams_.find(id);
+  if (entry == streams_.end()) return std::nullopt;
+  const Stream& stream = entry->second;
+  if (stream.relay->has_released_bytes() && stream.last_released.id == id)
+    return stream.last_released.arrival_time;
+  if (stream.last_queued != nullptr) return stream.last_queued->arrival_time;
+  return std::nullopt;
 }
 
 void DeliveryQueue::release_batch(const Batch& batch) {

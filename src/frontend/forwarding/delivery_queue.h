@@ -31,6 +31,7 @@ class DeliveryQueue {
     uint64_t id = 0;
     Relay::Requests requests;
     std::optional<TimePoint> arrival_time;  // Missing if it is unknown, and may be over kMinDelay ago.
+    bool is_single_packet = false;          // `arrival_time` then dates all bytes of the connection.
   };
 
   // `run_relay` must call record_send after Relay::send_requests, and later remove a relay that has ended.
@@ -47,6 +48,9 @@ class DeliveryQueue {
   void release_requests(TimePoint selection_time);
   // When release_requests is due without an event.
   std::optional<TimePoint> get_check_time() const;
+
+  // Of the relay's unexecuted requests, if it has any. Follows Relay::splice_upstream.
+  std::optional<TimePoint> find_arrival_time(uint64_t id) const;
 
   void record_connect(uint64_t id);
   void record_send(uint64_t id, size_t byte_count);

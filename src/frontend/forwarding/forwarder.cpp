@@ -132,6 +132,11 @@ std::vector<SavedConnection> Forwarder::finish_reclaim(Duration timeout) {
       deadline = Clock::now() + timeout;
   }
   loop_.stop();
+  collect_events();
+  for (SavedConnection& client : *reclaimed_) {
+    const auto time = reclaimed_input_times_.find(client.accept_index);
+    client.arrival_time = time == reclaimed_input_times_.end() ? Clock::now() : time->second;
+  }
   return std::move(*reclaimed_);
 }
 
@@ -255,9 +260,11 @@ void Forwarder::collect_events() {
         has_more |= accept_connections(static_cast<int>(id)) && is_first;
         continue;
       }
+      const bool is_client = event.data.u64 == make_tag(SocketKind::kClient, id);
+      if (reclaimed_ && is_client && (event.events & EPOLLIN) != 0)
+        reclaimed_input_times_.try_emplace(id, Clock::now());
       const auto entry = entries_.find(id);
       if (entry == entries_.end()) continue;
-      const bool is_client = event.data.u64 == make_tag(SocketKind::kClient, id);
       if (!is_client || event.events != EPOLLIN) runnable_ids_.insert(id);
       if (!is_client || event.events == EPOLLOUT) continue;
       if ((event.events & EPOLLPRI) != 0) entry->second.relay.record_urgent_data();
@@ -314,7 +321,7 @@ std::optional<DeliveryQueue::Selection> Forwarder::select_relay(uint64_t id, Ent
   const TimePoint now = Clock::now();
   if (was_throttled || now < start_time + kMaxDatingError) return {{id, requests, now}};
   if (const auto timing = relay.get_client_timing())
-    return {{id, requests, std::max(now - timing->time_since_receive, start_time)}};
+    return {{id, requests, std::max(now - timing->time_since_receive, start_time), timing->is_single_packet}};
   return {{id, requests, now < start_time + DeliveryQueue::kMinDelay ? std::optional(now) : std::nullopt}};
 }
 
@@ -381,6 +388,7 @@ void Forwarder::drain_relay(uint64_t id, Entry& entry) {
   if (!entry.relay.drain_upstream(scratch_) || entry.return_state == ReturnState::kStarted) return;
   entry.relay.splice_upstream(std::exchange(entry.returned, std::nullopt));
   if (reclaimed_) {
+    if (const auto time = deliveries_.find_arrival_time(id)) reclaimed_input_times_[id] = *time;
     reclaimed_->push_back(entry.relay.release_client());
     reclaimed_->back().accept_index = id;
     return remove_relay(id);

@@ -93,8 +93,8 @@ class Forwarder {
 
   // For a tenant that has moved back: stops accepting, and expects the return of all connections.
   void start_reclaim();
-  // Returns the clients that are back within `timeout`. The caller owns their descriptors, and can then only
-  // destroy the forwarder.
+  // Returns the clients that are back within `timeout`, with the arrival times of their input. The caller
+  // owns their descriptors, and can then only destroy the forwarder.
   std::vector<SavedConnection> finish_reclaim(Duration timeout);
 
   [[nodiscard]] std::unique_ptr<ThreadPause> pause_thread();
@@ -171,6 +171,7 @@ class Forwarder {
   bool is_querying_ = false;
   TimePoint heartbeat_time_;
   std::optional<std::vector<SavedConnection>> reclaimed_;  // From start_reclaim on.
+  std::map<uint64_t, TimePoint> reclaimed_input_times_;    // By id, also after the relay's removal.
   std::vector<char> scratch_;
   std::atomic<uint64_t> partial_request_count_{0};
   std::atomic<uint64_t> open_count_{0};

@@ -136,11 +136,11 @@ void Relay::release_requests(Requests requests) {
   released_.has_end |= requests.has_end;
 }
 
-bool Relay::withhold_requests() {
-  const bool has_released_bytes =
-      released_.byte_count > 0 || (is_input_released_ && !saved_.client.input.empty());
-  return has_released_bytes && !std::exchange(is_withheld_, true);
+bool Relay::has_released_bytes() const {
+  return released_.byte_count > 0 || (is_input_released_ && !saved_.client.input.empty());
 }
+
+bool Relay::withhold_requests() { return has_released_bytes() && !std::exchange(is_withheld_, true); }
 
 bool Relay::has_unsent_requests() const {
   if (has_sent_end_ || is_withheld_ || has_unreleased_input()) return false;
@@ -216,7 +216,7 @@ std::optional<Relay::ClientTiming> Relay::get_client_timing() const {
   const std::optional<tcp_info> info = get_tcp_info(client_.get());
   if (!info) return std::nullopt;
   ClientTiming timing{std::chrono::milliseconds(info->tcpi_last_data_recv),
-                      std::chrono::microseconds(info->tcpi_min_rtt)};
+                      std::chrono::microseconds(info->tcpi_min_rtt), info->tcpi_data_segs_in == 1};
   if (selected_.byte_count >= ClientSocket::kMinBlockingBytes)
     timing.time_since_receive = std::max(timing.time_since_receive, get_first_packet_age(client_.get()));
   return timing;
@@ -283,7 +283,7 @@ void Relay::splice_upstream(std::optional<ForwardedClient> returned) {
 
 SavedConnection Relay::release_client() {
   client_.release();
-  saved_.client.arrival_time = saved_.client.activity_time = Clock::now();
+  saved_.client.activity_time = Clock::now();
   return std::move(saved_.client);
 }
 

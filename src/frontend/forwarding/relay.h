@@ -41,6 +41,7 @@ class Relay {
     // Of the last packet with data, or of the first if the window can have held the others back.
     Duration time_since_receive{};
     Duration min_round_trip_time{};
+    bool is_single_packet = false;  // No other packet of the connection has had data.
   };
 
   // Takes the descriptors of `saved`.
@@ -74,6 +75,8 @@ class Relay {
   bool has_unreleased_input() const { return !saved_.client.input.empty() && !is_input_released_; }
   // Lets send_requests send that input, and further selected requests.
   void release_requests(Requests requests);
+  // True if released bytes have not been sent, or have been returned.
+  bool has_released_bytes() const;
   // Suspends the released requests until the next release_requests. Returns false if it has none, or has done
   // that already.
   bool withhold_requests();

@@ -67,6 +67,8 @@ void attach_tenant_clients(ControlLoop& control, const TenantConfig& tenant,
   std::ranges::sort(connections, {}, &SavedConnection::accept_index);
   uint64_t accepted_count = 0;
   for (SavedConnection& connection : connections) connection.accept_index = ++accepted_count;
+  // A Unix socket has no timestamps, so the endpoint dates its input in the order of the connections.
+  std::ranges::stable_sort(connections, {}, &SavedConnection::arrival_time);
   run_paused(control, tenant.name, [&](TenantEndpoint& endpoint) {
     endpoint.restore_connections({.connections = std::move(connections), .accepted_count = accepted_count});
   });
