@@ -6,7 +6,7 @@ memtide_add_test(frontend
           protocol/binary_protocol_test.cpp protocol/command_generator.cpp protocol/data_block_test.cpp
           protocol/differential_test.cpp protocol/meta_protocol_test.cpp protocol/text_protocol_test.cpp
           waits/abandoned_write_test.cpp waits/lender_outage_test.cpp waits/miss_wait_test.cpp
-          waits/pending_writes_test.cpp waits/repeated_stall_test.cpp
+          waits/input_times_test.cpp waits/pending_writes_test.cpp waits/repeated_stall_test.cpp
   DEPENDS memtide_sim_cache memtide_frontend memtide_launcher memtide_history)
 target_sources(frontend_test PRIVATE ../support/accept_faults.cpp)
 target_link_options(frontend_test PRIVATE LINKER:--wrap=accept4)

@@ -134,12 +134,16 @@ void ReadAhead::continue_round(TimePoint now) {
 
 void ReadAhead::make_registration(TimePoint now) {
   const CloseMonitor::Round& round = *participation_->round;
-  const Source::Status status = source_.get_status();
+  Source::Status status = source_.get_status();
   const ClientSocket& socket = source_.get_socket();
   const std::optional<TimePoint> partial_time = times_.get_partial_request_time();
   const std::optional<TimePoint> waiting_time = partial_time ? partial_time : status.arrival_time;
   TimePoint arrival_time = waiting_time.value_or(last_arrival_time_);
   size_t newer_bytes = 0;
+  // A connection that has sent since the round's start was open then, and its close belongs to the next
+  // round.
+  if (status.has_peer_closed && socket.has_timestamps())
+    status.has_peer_closed = estimate_write_time({arrival_time, last_arrival_time_}).time < round.start_time;
   if (!status.has_peer_closed) {
     // An open connection may still be abandoned. On a Unix socket, its input can be as old as the pause.
     if (!socket.has_timestamps()) arrival_time = TimePoint::min();

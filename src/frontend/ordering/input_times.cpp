@@ -6,7 +6,10 @@ namespace memtide {
 
 InputTimes::Estimate InputTimes::estimate_tcp_time(const Input& input,
                                                    PendingWrites::Interval data_interval) const {
-  const TimePoint last_time = std::min(input.last_time, data_interval.end_time);
+  // The interval counts the kernel's ticks, which a virtual machine can delay. So it overrules the timestamp
+  // only if that is later by a client's timeout, and thus the time of a close.
+  const bool is_time_of_close = input.last_time - PendingWrites::kMinRetryDelay > data_interval.end_time;
+  const TimePoint last_time = is_time_of_close ? data_interval.end_time : input.last_time;
   const TimePoint time = std::min(last_time, std::max(input.oldest_time, unblocked_time_));
   const bool has_begun_unblocked = input.is_one_request && input.oldest_time <= unblocked_time_;
   const bool is_dated =

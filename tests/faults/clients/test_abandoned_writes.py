@@ -192,6 +192,32 @@ def test_half_closed_retry_behind_an_earlier_remote_read_follows_a_closed_write(
         assert reader.get_value(b"key") == b"new"
 
 
+def test_closed_retry_follows_a_closed_write_that_arrives_during_a_round(server):
+    """The second pause can interrupt the round that follows the first one."""
+    endpoint = server.get_endpoint("shop")
+    reader = TextConnection(endpoint)
+    keys = [b"key%d" % index for index in range(20)]
+    for trial in range(TRIAL_COUNT):
+        pairs = [(TextConnection(endpoint), TextConnection(endpoint)) for _ in keys]
+        for connection in itertools.chain(*pairs):
+            assert connection.send_request(b"mn\r\n") == b"MN"
+        server.pause()
+        reader.send_bytes(format_store(b"other", b"value"))
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+        server.send_signal(signal.SIGCONT)
+        time.sleep(trial / TRIAL_COUNT / 2000)
+        server.pause()
+        for key, (client, retry) in zip(keys, pairs):
+            client.send_bytes(format_store(key, b"old"))
+            client.close()
+            retry.send_bytes(format_store(key, b"new", b" noreply"))
+            retry.close()
+        server.send_signal(signal.SIGCONT)
+        assert reader.read_line() == b"STORED"
+        wait_for_closes(reader)
+        assert b"old" not in map(reader.get_value, keys)
+
+
 @pytest.mark.parametrize("closes_before_retry", [True, False])
 def test_write_to_a_paused_server_does_not_overwrite_its_retry(server, closes_before_retry):
     endpoint = server.get_endpoint("shop")
