@@ -1,4 +1,4 @@
-# N215: a new server at a retired one's address ignored its own table
+# N215: a new server at a retired one's address ignores its own table (open)
 
 Found by an independent tester (a model), in a review of [the shard directory](shard-directory.md).
 
@@ -6,8 +6,9 @@ Found by an independent tester (a model), in a review of [the shard directory](s
 
 **Cause.** [The fix of W106](bug-w106-renamed-source.md) could not tell a replacement from a new server.
 
-**Fix.** `forget` says that no client uses the server any more, so it ends the takeover of its shard names. The ports stay reserved, so that forgetting a running server closes no old address.
+**A fix that was undone.** `forget` ended the takeover of the server's shard names. Another independent tester (a model) then got old values in three ways: a replacement after `forget`, a second replacement
+after `forget` of the first name, and one after a refused `forget`. Each served a second shard at the moved shard's old address, and `audit` exited with 0.
 
-**Test.** `test_new_server_at_the_address_of_a_forgotten_one_starts_a_new_shard`. The tester's script holds.
+The two cases have the same address, file and empty disk, so only the operator can tell them apart. A tenant that does not start is the lesser harm. Another port makes the table a new shard.
 
-**Cost.** A replacement must start before its earlier name is forgotten, as the runbook says.
+**Tests.** `test_replacement_of_a_forgotten_source_serves_no_second_shard`. `test_new_server_at_the_address_of_a_forgotten_one_starts_a_new_shard` is expected to fail.

@@ -16,5 +16,5 @@ Listing the interfaces' addresses: a container bridge has the same one on every 
 
 **Test.** `test_replacements_under_other_names_keep_their_shards`. With the fix undone by `faults.mutation_check`, that test and `test_placement_campaign.py` fail.
 
-**Cost.** A new server at a retired one's address ignores a table with the same tenant and port, unless [that server was forgotten](bug-n215-reused-address.md). It logs that.
+**Cost.** A new server at a retired one's address ignores a table with the same tenant and port ([n215](bug-n215-reused-address.md)). It logs that.
 A shard that has never moved is in no directory, so it still takes the new name. It has only one home.

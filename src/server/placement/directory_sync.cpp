@@ -233,14 +233,8 @@ std::vector<uint16_t> release_lost_ports(const PlacementRecords& records, ShardD
 }
 
 size_t mark_shards_removed(ShardDirectory& directory, const std::string& node) {
-  DirectoryEntries entries = directory.list_entries();
   DirectoryEntries changes;
-  for (PortAssignment& assignment : entries.ports) {
-    if (assignment.node != node || !std::exchange(assignment.is_default_shard, false)) continue;
-    ++assignment.revision;
-    changes.ports.push_back(assignment);
-  }
-  for (ShardLocation& location : entries.locations) {
+  for (ShardLocation& location : directory.list_entries().locations) {
     if (location.node != node || location.move_count == 0 || location.is_removed) continue;
     location.is_removed = true;
     location.raise_revision("");

@@ -35,8 +35,7 @@ bool publish_records(PlacementRecords& records, ShardDirectory& directory, const
 std::vector<uint16_t> release_lost_ports(const PlacementRecords& records, ShardDirectory& directory,
                                          const NodeConfig& node, const std::string& tenant);
 
-// Marks the shards whose home is the server `node` as removed, and returns their count. A later
-// server at its address no longer takes over its default shards.
+// Marks the shards whose home is the server `node` as removed. Returns their count.
 size_t mark_shards_removed(ShardDirectory& directory, const std::string& node);
 
 }  // namespace memtide
