@@ -58,3 +58,5 @@ After the second step the copy keeps a queue again, so borrowers can evict durin
 The neighbor, the destination's borrower and a moved tenant that writes 20% of the link still keep all items (one run each).
 
 **Tests.** `MoveProtocolTest.SlowRoundsAbortAMoveOnlyAtTheChannelsHighestRate` and `CopyPacerTest.TheMinimumRateRises*`.
+
+Over loopback on an idle machine, `bench/tenant_move.py` copied 0.66 and 0.85 GB/s, against 0.81 and 0.92 at e18035b3 directly afterwards. Another machine had given 1.5 to 1.8 GB/s for 0.4.0.
