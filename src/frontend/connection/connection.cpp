@@ -550,10 +550,15 @@ size_t Connection::send_replies(ReplyBuffer& replies, size_t repeatable_bytes) {
   size_t sent_bytes = 0;
   if (is_writable_) {
     const ssize_t result = stream_->write_parts(parts);
-    has_failed_ |= result < 0 && errno != EAGAIN;
+    // A Unix socket refuses the first reply after its client's close, although writes may follow in the
+    // input.
+    const bool discards_replies = result < 0 && errno == EPIPE && !get_socket().has_timestamps() &&
+                                  output_.size() + replies.size() <= kSmallBufferBytes;
+    has_failed_ |= result < 0 && errno != EAGAIN && !discards_replies;
     sent_bytes = std::max<ssize_t>(result, 0);
     has_sent_since_close_ |= sent_bytes > 0 && has_peer_closed();
     context_->get_counters().bytes_written.add(sent_bytes);
+    if (discards_replies) sent_bytes = output_.size() + replies.size();
   }
   is_writable_ = sent_bytes == output_.size() + replies.size() && !stream_->has_unsent_bytes();
   const size_t sent_output_bytes = std::min(sent_bytes, output_.size());

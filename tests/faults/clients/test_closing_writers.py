@@ -117,3 +117,15 @@ def test_unread_reply_does_not_drop_the_write_that_follows_it(server, path):
     server.send_signal(signal.SIGCONT)
     wait_for_closes(reader)
     assert [key for key in keys if reader.get_value(key) is None] == []
+
+
+def test_unread_reply_does_not_drop_the_writes_of_later_turns(server, path):
+    reader = connect_client(path)
+    keys = [b"key%d" % index for index in range(2000)]
+    client = connect_client(path)
+    client.socket.shutdown(socket.SHUT_RD)
+    client.send_bytes(b"mn\r\n")
+    client.send_bytes(b"".join(format_store(key, b"x" * 200, b" noreply") for key in keys))
+    client.close()
+    wait_for_closes(reader)
+    assert [key for key in keys if reader.get_value(key) is None] == []
